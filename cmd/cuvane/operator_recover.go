@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,10 +27,11 @@ func init() {
   1. Run inspect on each node, with or without data, and send its report to all operators.
      After a fork, run inspect again, with all those reports as its arguments.
   2. Three operators run approve on the same reports, and send their approvals to all.
+     It lists every copy, and proposes one for each shard. After a fork, name one with --source.
   3. Run apply on each node, and start all nodes.
 
-If payments or policy changes may be missing afterwards, every business in the recovered
-shard is frozen until its admins lift that. Data without a report must never be started again.`,
+Every business in a recovered shard is frozen until its admins have reconciled it.
+Data without a report must never be started again.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
@@ -52,20 +57,63 @@ func defineRecoveryStep(command *cobra.Command, run func(participant *recovery.P
 	return command
 }
 
+// defineStepWithSources is defineRecoveryStep with a --source flag.
+func defineStepWithSources(command *cobra.Command, usage string, run func(participant *recovery.Participant, paths []string) error) *cobra.Command {
+	values := command.Flags().StringArray("source", nil, usage)
+	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) (err error) {
+		if participant.Sources, err = recovery.ParseSources(*values); err != nil {
+			return err
+		}
+		return run(participant, paths)
+	})
+}
+
+// printCopies writes a table of the logs in reports.
+func printCopies(output io.Writer, reports []*recovery.Report) error {
+	copies := recovery.ListCopies(reports)
+	if len(copies) == 0 {
+		return nil
+	}
+	formatTime := func(milliseconds uint64) string {
+		if milliseconds == 0 {
+			return "-"
+		}
+		return time.UnixMilli(int64(milliseconds)).UTC().Format("2006-01-02T15:04:05.000Z")
+	}
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "SHARD\tCOPY\tKIND\tRECOVERY\tTERM\tINDEX\tSIGNED\tLAST ENTRY\tHEAD\tLACKS ENTRIES OF")
+	for _, copied := range copies {
+		kind, recoveryTime := copied.Kind, formatTime(copied.RecoveryTime)
+		if copied.IsUnfinished {
+			recoveryTime += ", unfinished"
+		}
+		if copied.IsIncomplete {
+			kind += ", damaged"
+		}
+		if copied.IsBlocked {
+			kind += ", halted"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%.4x\t%s\n", copied.Shard, copied.Name, kind, recoveryTime,
+			copied.LastTerm, copied.LastIndex, copied.SignedIndex, formatTime(copied.LastTime), copied.Head.Hash, cmp.Or(strings.Join(copied.Lacks, " "), "-"))
+	}
+	return table.Flush()
+}
+
 func newRecoverInspectCommand() *cobra.Command {
-	command := &cobra.Command{Use: "inspect [REPORT...]", Short: "Write a signed report of a stopped node's logs, compared with earlier reports"}
+	command := &cobra.Command{Use: "inspect [REPORT...]", Short: "Write a signed report of every copy of a log on a stopped node, and change none"}
 	outputFile := command.Flags().StringP("output", "o", "", "the report's `file`")
 	requireFlags(command, "output")
-	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
+	const sourceUsage = "a value of approve's --source; the report then has every payment that this `copy` lacks"
+	return defineStepWithSources(command, sourceUsage, func(participant *recovery.Participant, paths []string) error {
 		earlier, err := recovery.ReadFiles[recovery.Report](paths)
 		if err != nil {
 			return err
 		}
-		report, err := participant.Inspect(earlier)
+		report, err := participant.Inspect(earlier, *outputFile+".archive")
 		if err != nil {
 			return err
 		}
-		if err := participant.WriteReport(*outputFile, report); err != nil {
+		if err := cmp.Or(participant.WriteReport(*outputFile, report), printCopies(command.OutOrStdout(), []*recovery.Report{report})); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Wrote %s with %d logs. Keep the node stopped until apply.\n", *outputFile, len(report.Logs))
@@ -77,14 +125,15 @@ func newRecoverInspectCommand() *cobra.Command {
 }
 
 func newRecoverApproveCommand() *cobra.Command {
-	command := &cobra.Command{Use: "approve REPORT...", Short: "Sign the plan that follows from all reports", Args: cobra.MinimumNArgs(1)}
+	command := &cobra.Command{Use: "approve REPORT...", Short: "List the copies in all reports, and sign a plan that continues each shard from one", Args: cobra.MinimumNArgs(1)}
 	outputFile := command.Flags().StringP("output", "o", "", "the approval's `file`")
 	bannedNumbers := command.Flags().IntSlice("ban", nil, "the `operator` that forked the log; its reports must be left out")
 	previousFiles := command.Flags().StringArray("previous", nil, "an approval `file` of an earlier recovery that no report shows; repeatable")
 	allowedFiles := command.Flags().StringArray("allow-out-of-range", nil, "a report `file` whose term above 2^32 or future recovery time is true; repeatable")
 	allowsMissingReports := command.Flags().Bool("allow-missing-reports", false, "leave shards with three intact voters unfrozen, although nodes that are gone have no report")
 	requireFlags(command, "output")
-	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
+	const sourceUsage = "the `copy` to continue from, such as 4.1, or SHARD=COPY for one shard; required after a fork; repeatable"
+	return defineStepWithSources(command, sourceUsage, func(participant *recovery.Participant, paths []string) error {
 		var banned cluster.OperatorSet
 		for _, number := range *bannedNumbers {
 			if number < 1 || number > cluster.OperatorCount || len(*bannedNumbers) > cluster.OperatorCount-cluster.Threshold {
@@ -105,6 +154,12 @@ func newRecoverApproveCommand() *cobra.Command {
 		}
 		previous, err := recovery.ReadFiles[recovery.SignedPlan](*previousFiles)
 		if err != nil {
+			return err
+		}
+		if err := participant.CheckReports(reports); err != nil {
+			return err
+		}
+		if err := printCopies(command.OutOrStdout(), reports); err != nil {
 			return err
 		}
 		if missing := participant.ListSiblingsWithoutReport(reports); len(missing) > 0 {
@@ -133,7 +188,7 @@ func newRecoverApproveCommand() *cobra.Command {
 }
 
 func printPlans(output io.Writer, approval *recovery.SignedPlan) {
-	shards, needsCopy := make(map[cluster.NodeID][]cluster.Shard), make(map[cluster.NodeID]bool)
+	shards, needsCopy := make(map[string][]cluster.Shard), make(map[string]bool)
 	var unknownStartShards, missedRecoveryShards, holdingShards []cluster.Shard
 	for _, plan := range approval.Plans {
 		if plan.HasMissedRecovery {
@@ -149,15 +204,16 @@ func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 			printForkPlan(output, plan)
 			continue
 		}
-		source := plan.GetSourceNode()
+		source := plan.GetSourceName()
 		shards[source], needsCopy[source] = append(shards[source], plan.Shard), needsCopy[source] || plan.BaseIndex > 0
 	}
 	for _, source := range slices.Sorted(maps.Keys(shards)) {
 		fmt.Fprintf(output, "Shards %v continue from the log of node %s.\n", shards[source], source)
 		if needsCopy[source] {
-			fmt.Fprintf(output, "  That log does not start at index 1, so copy a survivor's data_dir: one node of each other operator runs apply with --copy-from and a copy of node %s's.\n", source)
+			fmt.Fprintf(output, "  That log does not start at index 1, so copy a survivor's data_dir: one node of each other operator runs apply with --copy-from and a copy of node %s's.\n", strings.Split(source, "/")[0])
 		}
 	}
+	fmt.Fprintln(output, "The plan freezes every business in those shards.")
 	if len(missedRecoveryShards) > 0 {
 		fmt.Fprintf(output, "The logs of shards %v lack an earlier recovery, so their loss starts no later than that recovery's.\n", missedRecoveryShards)
 	}
@@ -194,12 +250,8 @@ func printSegmentGaps(output io.Writer, gaps []recovery.SegmentGap) {
 }
 
 func printForkPlan(output io.Writer, plan recovery.Plan) {
-	fmt.Fprintf(output, "Shard %d has forked, and continues from the log of node %s. Nodes %v keep their replicas.\n", plan.Shard, plan.GetSourceNode(), plan.Fork.Kept)
-	if plan.Fork.MayLosePayments {
-		fmt.Fprintf(output, "  A dropped side may have signed payments, so the shard's businesses are frozen. The plan lists %d of its payments.\n", len(plan.Seals.Dropped))
-	} else {
-		fmt.Fprintln(output, "  No dropped side can have signed a payment.")
-	}
+	fmt.Fprintf(output, "Shard %d continues from the log of node %s, which includes the copies %v.\n", plan.Shard, plan.GetSourceName(), plan.Fork.Kept)
+	fmt.Fprintf(output, "  All other replicas are dropped. The plan lists %d of their payments.\n", len(plan.Seals.Dropped))
 	if plan.BaseIndex > 0 {
 		fmt.Fprintln(output, "  That log does not start at index 1. Other nodes run apply with --copy-from and a copy of a kept node's data_dir, until four operators hold the shard.")
 	}

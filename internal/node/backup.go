@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
@@ -125,19 +124,9 @@ func (n *Node) newBackupTask() *task {
 	})
 	answerRequests := backups.run
 	backups.run = func(ctx context.Context) error {
-		return errors.Join(n.finishRebuild(), answerRequests(ctx), removeAbandonedClone(n.settings.DataDir))
+		return errors.Join(n.store.FinishRebuild(n.set.HasAllReplicas), answerRequests(ctx), removeAbandonedClone(n.settings.DataDir))
 	}
 	return backups
-}
-
-// finishRebuild reads the lost shards twice, so that they include each one that HasAllReplicas has exempted.
-func (n *Node) finishRebuild() error {
-	numbers := n.set.ListLostShards()
-	var lostShards []cluster.Shard
-	for _, number := range numbers {
-		lostShards = append(lostShards, cluster.Shard(number))
-	}
-	return n.store.FinishRebuild(lostShards, func() bool { return n.set.HasAllReplicas() && slices.Equal(numbers, n.set.ListLostShards()) })
 }
 
 // removeAbandonedClone frees the space that the clone of a killed command would hold as the store changes.

@@ -32,8 +32,8 @@ func TestStoppedNodeRefusesABackupUntilItsRebuildHasFinished(t *testing.T) {
 		}{
 			{func(store *storage.Store) error { return store.CreateShards(2) }, false},
 			{beginRebuild, true},
-			{func(store *storage.Store) error { return store.FinishRebuild(nil, func() bool { return false }) }, true},
-			{func(store *storage.Store) error { return store.FinishRebuild(nil, func() bool { return true }) }, false},
+			{func(store *storage.Store) error { return store.FinishRebuild(func() bool { return false }) }, true},
+			{func(store *storage.Store) error { return store.FinishRebuild(func() bool { return true }) }, false},
 		} {
 			store, err := storage.Open(options)
 			storagetest.MustSucceed(t, err)

@@ -28,7 +28,7 @@ func discardIncompleteShards(settings *config.Node, manifest *cluster.Manifest, 
 		return err
 	}
 	for _, shard := range store.ListIncompleteShards() {
-		err = cmp.Or(err, store.QuarantineDamagedShard(shard))
+		err = cmp.Or(err, store.QuarantineShard(shard))
 	}
 	return errors.Join(err, store.Close())
 }

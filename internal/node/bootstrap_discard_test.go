@@ -13,7 +13,7 @@ import (
 	"github.com/cuvane/cuvane/internal/node/storage/storagetest"
 )
 
-func TestRepairRestoresADiscardedReplicaThatWasNotRebuilt(t *testing.T) {
+func TestDiscardedReplicaStaysAvailableToARecovery(t *testing.T) {
 	settings := &config.Node{DataDir: t.TempDir(), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
 	manifest, logger := &cluster.Manifest{ShardCount: 1}, slog.New(slog.DiscardHandler)
 	store, err := openStore(settings, manifest, logger, nil)
@@ -26,10 +26,17 @@ func TestRepairRestoresADiscardedReplicaThatWasNotRebuilt(t *testing.T) {
 
 	storagetest.MustSucceed(t, discardIncompleteShards(settings, manifest, logger))
 
-	store, err = openConfiguredStore(settings, manifest, storage.Options{Mode: storage.OpenAndRepair, Logger: logger})
+	names, err := storage.ListQuarantinedCopies(settings.DataDir)
+	if err != nil || len(names) != 1 {
+		t.Fatalf("the quarantined copies are %v with error %v, expected one", names, err)
+	}
+	store, err = OpenClusterStore(manifest, settings.GetHistoryURL(), storage.Options{
+		DataDir: t.TempDir(), AnchorFile: filepath.Join(t.TempDir(), "anchor"), Mode: storage.OpenAndRepair,
+		Overlay: &storage.Overlay{DataDir: settings.DataDir, QuarantineName: names[0]},
+	})
 	storagetest.MustSucceed(t, err)
 	if len(store.ListShards()) == 0 {
-		t.Error("the repaired store lacks shard 0, whose only replica is quarantined")
+		t.Error("the quarantined copy lacks shard 0")
 	}
 	storagetest.MustSucceed(t, store.Close())
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/shard"
+	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
 	"github.com/cuvane/cuvane/internal/node/storage/archive"
 )
@@ -31,7 +32,11 @@ func OpenClusterStore(manifest *cluster.Manifest, historyURL string, options sto
 	}
 	options.ReadFreeSpace = func() (uint64, uint64, error) { return readFreeSpace(unix.Statfs, options.DataDir) }
 	options.ReplayArchives = func(id cluster.Shard, staged disk.State, entries iter.Seq2[disk.Entry, error], stored disk.LogState) error {
-		segments, err := OpenOfflineHistory(manifest, historyURL)
+		urls := []string{historyURL}
+		if options.Overlay != nil { // It receives the evicted segments.
+			urls = []string{config.LocateDefaultHistory(options.DataDir), historyURL}
+		}
+		segments, err := OpenCombinedHistory(manifest, urls[0], urls[1:])
 		if err != nil {
 			return err
 		}

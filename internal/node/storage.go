@@ -20,11 +20,6 @@ func (s coreStorage) InstallShard(shard cluster.Shard) (disk.Installation, error
 	return s.Store.InstallShard(shard)
 }
 
-// QuarantineShard precedes an installation, which a crash may prevent. So a recovery may still need the replica.
-func (s coreStorage) QuarantineShard(shard cluster.Shard) error {
-	return s.QuarantineDamagedShard(shard)
-}
-
 // RetireShard has a goroutine of its own, because archive_dir may be slow or hang.
 func (s coreStorage) RetireShard(shard cluster.Shard, done func(error)) {
 	go func() { done(s.retirements.retireShard(shard)) }()

@@ -39,10 +39,7 @@ func (s *Store) Clone(dataDirectory string) error {
 			return err
 		}
 		// The logs come last, so that they hold every entry that the states have applied.
-		if err := s.logs.CloneLogs(filepath.Join(directory, logDirectoryName), func(wal.Generation) bool { return true }); err != nil {
-			return err
-		}
-		return storefs.LinkTree(s.fileSystem, filepath.Join(s.directory, replacedListName), filepath.Join(directory, replacedListName))
+		return s.logs.CloneLogs(filepath.Join(directory, logDirectoryName), func(wal.Generation) bool { return true })
 	})
 }
 

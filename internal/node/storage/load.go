@@ -21,7 +21,7 @@ func (s *Store) loadShards(found *wal.Anchor) error {
 		s.hasLostRecords = true
 		err = s.load(found)
 	}
-	// A backup without replicas does not open with disk.TrustRestored, and may precede the quarantined copies too.
+	// A backup without replicas does not open with disk.TrustRestored.
 	if err == nil && found == nil && len(s.shards) == 0 && !s.hasLostRecords {
 		err = errors.Join(s.markRebuilding(), s.logs.SaveNewStoreID())
 	}

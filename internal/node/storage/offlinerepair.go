@@ -17,11 +17,7 @@ var unpacedPass = storefs.Pass{Pace: func(int) error { return nil }}
 
 // repairLogs reads all logs and states. Before it stores a change, it keeps a copy of the store.
 func (s *Store) repairLogs() error {
-	isRestored, err := s.restoreQuarantinedShards()
-	if err != nil {
-		return err
-	}
-	isChanged := s.hasLostRecords || isRestored
+	isChanged := s.hasLostRecords
 	var truncated []*wal.CatalogLog
 	replayedBases := make(map[cluster.Shard]disk.LogState)
 	for _, log := range s.logs.Catalog.Logs {
@@ -39,14 +35,16 @@ func (s *Store) repairLogs() error {
 	if !isChanged {
 		return nil
 	}
-	directory := s.formatQuarantinePath("damaged")
 	if err := s.closeStates(); err != nil {
 		return err
 	}
-	if err := s.copyStore(directory); err != nil {
-		return err
+	if s.options.Overlay == nil {
+		directory := s.formatQuarantinePath("damaged")
+		if err := s.copyStore(directory); err != nil {
+			return err
+		}
+		s.options.Logger.Warn("kept a copy of the damaged data", "directory", directory)
 	}
-	s.options.Logger.Warn("kept a copy of the damaged data", "directory", directory)
 	orphans, err := s.listOrphans()
 	if s.hasLostRecords && len(orphans) > 0 {
 		s.options.Logger.Warn("discarding states without a log; the record that created a shard may be damaged", "states", orphans)
@@ -69,17 +67,19 @@ func (s *Store) repairLogs() error {
 	return nil
 }
 
-// archiveCommittedEntries copies a truncated log to the first archive directory, for other nodes with earlier damage.
+// archiveCommittedEntries copies a truncated log to Options.SalvageDirectory, for other nodes with earlier damage.
 func (s *Store) archiveCommittedEntries(log *wal.CatalogLog) error {
 	handle := s.shards[log.Shard].log
 	ranges, err := handle.ListIntactRanges(log.GetCommitIndex())
-	if err != nil || len(ranges) == 0 || len(s.options.ArchiveDirectories) == 0 {
+	if err != nil || len(ranges) == 0 || s.options.SalvageDirectory == "" {
 		return err
 	}
 	if err := s.checkFreeSpace(ranges[0].Size, ranges[0].Size); err != nil {
 		return err
 	}
-	return s.ArchiveRanges(handle, ranges, s.options.ArchiveDirectories[0])
+	s.options.Logger.Warn("writing the intact entries of a damaged log as archives, which can complete another node's log",
+		"shard", log.Shard, "directory", s.options.SalvageDirectory)
+	return s.ArchiveRanges(handle, ranges, s.options.SalvageDirectory)
 }
 
 // replayPastDamage returns the last base after damaged, unapplied entries whose state the archives give, or the zero
@@ -131,7 +131,7 @@ func (s *Store) repairLog(log *wal.CatalogLog) (replayed disk.LogState, _ error)
 		}
 	}
 	if log.IsIncomplete {
-		s.options.Logger.Warn("a damaged replica may have lost its last entries; it is no voter, and the node does not start before recover apply",
+		s.options.Logger.Warn("a damaged replica may have lost its last entries, and is no voter",
 			"shard", log.Shard, "last_index", log.LastIndex)
 	}
 	return replayed, err
@@ -181,9 +181,6 @@ func (s *Store) VisitTruncatedEntries(shard cluster.Shard, visit func(disk.Entry
 	opened, err := s.getShard(shard)
 	if err != nil {
 		return err
-	}
-	if source := s.findImportSource(shard); source != nil && s.findCatalogLog(shard).Untruncated == nil {
-		return source.VisitTruncatedEntries(shard, visit)
 	}
 	return opened.log.VisitTruncatedEntries(visit)
 }

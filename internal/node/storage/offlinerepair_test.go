@@ -47,7 +47,7 @@ func newRepairFixture(t *testing.T) *repairFixture {
 func (f *repairFixture) openStore(mode OpenMode) (err error) {
 	options, sizes := testOptions, testSizes
 	options.Mode, options.IsStateOfLog, options.Logger, sizes.log.Segment = mode, isStateOfLog, f.logger, 1<<20
-	options.ArchiveDirectories, options.ReplayArchives = []string{repairArchiveDirectory}, replayArchives
+	options.ArchiveDirectories, options.SalvageDirectory, options.ReplayArchives = []string{repairArchiveDirectory}, repairArchiveDirectory, replayArchives
 	f.store, err = openStore(options, environment{f.fileSystem, "boot", sizes})
 	return err
 }

@@ -42,8 +42,8 @@ const (
 	OpenOrCreate
 	// OpenExisting never does.
 	OpenExisting
-	// OpenAndRepair is OpenExisting for a recovery. It restores quarantined data that nothing has replaced, reads all logs, and reduces
-	// each damaged one to the intact entries that continue its state (see disk.LogState.IsIncomplete). It needs Options.ReadAppliedIndex and Options.ReplayArchives.
+	// OpenAndRepair is OpenExisting for a recovery. It reads all logs, and reduces each damaged one to the intact entries that
+	// continue its state (see disk.LogState.IsIncomplete). It needs Options.ReadAppliedIndex and Options.ReplayArchives.
 	OpenAndRepair
 )
 
@@ -58,7 +58,7 @@ var (
 	// ErrOtherCluster reports a data directory that another cluster has written.
 	ErrOtherCluster = errors.New("the data belongs to another cluster")
 	// ErrIncompleteLogs is the result of OpenOrReplace if a log has disk.LogState.IsIncomplete set.
-	ErrIncompleteLogs = errors.New("recover inspect has found damage in the replicas")
+	ErrIncompleteLogs = errors.New("a recovery has found damage in the replicas")
 
 	errAnchorMismatch = errors.New("the data does not match the anchor")
 )
@@ -71,11 +71,12 @@ type Options struct {
 	// time can open it.
 	AnchorFile string
 	Mode       OpenMode
-	// OverlaySource, if set, is a data directory that the store reads and never writes. It may be read-only or on another
-	// file system. DataDir must then be empty, and receives the changed files.
-	OverlaySource string
+	// Overlay, if set, names data that the store reads and never writes. DataDir must then be empty, and receives the changed files.
+	Overlay *Overlay
 	// ArchiveDirectories holds the directories that may have archives of the logs.
 	ArchiveDirectories []string
+	// SalvageDirectory, if set, receives the committed entries of each log that OpenAndRepair truncates, as archives.
+	SalvageDirectory string
 	// ShardCount is that of the cluster. It divides the memory for the states. Zero means defaultShardCount.
 	ShardCount int
 	// IndexFilterSize is statedb.Sizes.Filters. Zero means the default.
@@ -150,7 +151,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	open := openStore
-	if options.OverlaySource != "" {
+	if options.Overlay != nil {
 		open = openOverlay
 	}
 	store, err := open(options, environment{vfs.Default, bootID, computeSizes(options.ShardCount)})
@@ -193,12 +194,7 @@ func openStore(options Options, environment environment) (*Store, error) {
 		MaxOpenFiles: cmp.Or(options.MaxStateFiles, defaultMaxStateFiles), CheckFreeSpace: store.checkFreeSpace,
 	})
 	if err := store.loadOrCreate(); err != nil {
-		return nil, fmt.Errorf("open data directory %s: %w", options.DataDir, errors.Join(err, store.closeStates(), store.releaseResources()))
-	}
-	if options.Mode == OpenAndRepair {
-		if err := store.importQuarantinedReplicas(); err != nil {
-			return nil, fmt.Errorf("restore the quarantined data in %s: %w", options.DataDir, errors.Join(err, store.Close()))
-		}
+		return nil, fmt.Errorf("open data directory %s: %w", options.locateOriginal().DataDir, errors.Join(err, store.closeStates(), store.releaseResources()))
 	}
 	return store, nil
 }
@@ -209,11 +205,6 @@ func describeLockFailure(dataDirectory string, cause error) error {
 
 // loadOrCreate opens the existing data if it is sound, and an empty store otherwise.
 func (s *Store) loadOrCreate() error {
-	if s.options.Mode == OpenAndRepair {
-		if err := s.restoreQuarantinedStore(); err != nil {
-			return err
-		}
-	}
 	found, err := wal.ReadAnchor(s.fileSystem, s.options.AnchorFile)
 	if err != nil {
 		return err
@@ -245,12 +236,11 @@ func (s *Store) loadOrCreate() error {
 			return err
 		}
 	case mayCreate:
-	case found == nil && s.options.Mode == OpenAndRepair:
-		return s.createForImport()
 	case found == nil:
 		return ErrNoStore
 	default:
-		return fmt.Errorf("it holds no replica, but anchor file %s records data: mount its volume, or remove that file if the data is lost", s.options.AnchorFile)
+		return fmt.Errorf("it holds no replica, but anchor file %s records data: mount its volume, or remove that file if the data is lost",
+			s.options.locateOriginal().AnchorFile)
 	}
 	if err := s.create(); err != nil {
 		return err
@@ -261,9 +251,9 @@ func (s *Store) loadOrCreate() error {
 // formatRemedy never advises a deletion, because the data may be a shard's last copy.
 func (s *Store) formatRemedy(cause error) string {
 	if errors.Is(cause, errAnchorMismatch) {
-		return "if the data is a restored backup, remove anchor file " + s.options.AnchorFile
+		return "if the data is a restored backup, remove anchor file " + s.options.locateOriginal().AnchorFile
 	}
-	return fmt.Sprintf("to continue with a backup or without data, move %s elsewhere and keep it", s.directory)
+	return fmt.Sprintf("to continue with a backup or without data, move %s elsewhere and keep it", s.options.locateOriginal().locateStore())
 }
 
 // create makes an empty store.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -11,29 +12,72 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
+	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-// openOverlay is openStore on symbolic links to the files of options.OverlaySource.
+// An Overlay is the data that a store with Options.Overlay reads. It may be read-only or on another file system.
+type Overlay struct {
+	DataDir string
+	// QuarantineName, if set, is a result of ListQuarantinedCopies, which is read instead of the store.
+	QuarantineName string
+	// AnchorFile may be empty or missing. The data then has disk.TrustRestored.
+	AnchorFile string
+}
+
+func (o Overlay) locateStore() string {
+	return filepath.Join(o.DataDir, cmp.Or(o.QuarantineName, storeDirectoryName))
+}
+
+// locateOriginal returns the paths that an error must name.
+func (o Options) locateOriginal() Overlay {
+	return *cmp.Or(o.Overlay, &Overlay{DataDir: o.DataDir, AnchorFile: o.AnchorFile})
+}
+
+// lockStore keeps a node from opening the store. A backup has no lock file. A quarantined copy needs no lock, and
+// releasing one would release that of a store which this process has open.
+func (o Overlay) lockStore() (io.Closer, error) {
+	if o.QuarantineName != "" {
+		return io.NopCloser(nil), nil
+	}
+	lock, err := os.Open(filepath.Join(o.DataDir, lockFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return io.NopCloser(nil), nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		return nil, errors.Join(describeLockFailure(o.DataDir, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// copyAnchor writes in place, because Open has locked target.
+func (o Overlay) copyAnchor(target string) error {
+	anchor, err := wal.ReadAnchor(vfs.Default, o.AnchorFile)
+	if anchor == nil {
+		return err
+	}
+	return os.WriteFile(target, anchor.Encode(nil), 0o600)
+}
+
+// openOverlay is openStore on symbolic links to the files of options.Overlay.
 func openOverlay(options Options, environment environment) (store *Store, err error) {
-	source, err := filepath.Abs(options.OverlaySource)
+	lock, err := options.Overlay.lockStore()
 	if err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(filepath.Join(source, lockFileName))
+	defer func() {
+		if store == nil {
+			err = errors.Join(err, lock.Close())
+		} else {
+			store.locks = append(store.locks, lock)
+		}
+	}()
+	source, err := filepath.Abs(options.Overlay.locateStore())
 	if err == nil {
-		defer func() {
-			if store == nil {
-				err = errors.Join(err, lock.Close())
-			} else {
-				store.locks = append(store.locks, lock)
-			}
-		}()
-		err = unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
+		err = errors.Join(options.Overlay.copyAnchor(options.AnchorFile),
+			storefs.LinkTree(symlinkFS{environment.fileSystem}, source, filepath.Join(options.DataDir, storeDirectoryName)))
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A backup has no lock file.
-		return nil, describeLockFailure(source, err)
-	}
-	err = storefs.LinkTree(symlinkFS{environment.fileSystem}, filepath.Join(source, storeDirectoryName), filepath.Join(options.DataDir, storeDirectoryName))
 	if err != nil {
 		return nil, err
 	}

@@ -5,14 +5,22 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 	"github.com/cuvane/cuvane/internal/node/storage/wal"
 )
 
-const quarantinePrefix = "set-aside-"
+const (
+	quarantinePrefix = "set-aside-"
+	// stateSubjectPrefix follows it in the name of a state without a log. All others have the layout of the store directory.
+	stateSubjectPrefix = "state-"
+)
 
 func (s *Store) quarantineStore(cause error) error {
 	target := s.formatQuarantinePath("store")
@@ -28,23 +36,24 @@ func (s *Store) formatQuarantinePath(subject string) string {
 	return filepath.Join(s.options.DataDir, quarantinePrefix+subject+"-"+timestamp)
 }
 
+// ListQuarantinedCopies returns the names of the quarantined stores and replicas in dataDirectory, in ascending order. Each can
+// be opened as an Overlay. Any of them may be the last copy of a shard.
+func ListQuarantinedCopies(dataDirectory string) ([]string, error) {
+	names, err := storefs.ListDirectory(vfs.Default, dataDirectory)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool {
+		info, statErr := vfs.Default.Stat(filepath.Join(dataDirectory, name))
+		return !strings.HasPrefix(name, quarantinePrefix) || strings.HasPrefix(name, quarantinePrefix+stateSubjectPrefix) || statErr == nil && !info.IsDir()
+	}), err
+}
+
 // QuarantineShard is DeleteShard, except that it first keeps a store with only this shard in a "set-aside"
-// directory in DataDir. That consists of hard links, so it takes space only as the store changes,
-// and it must be copied elsewhere before it is opened.
+// directory in DataDir. That consists of hard links, so it takes space only as the store changes.
 func (s *Store) QuarantineShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error { return s.quarantineShard(shard, s.dropShard) })
+	return s.runExclusive(func() error { return s.quarantineShard(shard) })
 }
 
-// QuarantineDamagedShard is QuarantineShard for a replica that is not obsolete. Until FinishRebuild, OpenAndRepair restores it.
-func (s *Store) QuarantineDamagedShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error { return s.quarantineDamagedShard(shard) })
-}
-
-func (s *Store) quarantineDamagedShard(shard cluster.Shard) error {
-	return s.quarantineShard(shard, s.deleteShard)
-}
-
-func (s *Store) quarantineShard(shard cluster.Shard, remove func(cluster.Shard) error) error {
+func (s *Store) quarantineShard(shard cluster.Shard) error {
 	if s.shards[shard] == nil {
 		return nil
 	}
@@ -56,12 +65,12 @@ func (s *Store) quarantineShard(shard cluster.Shard, remove func(cluster.Shard) 
 		return err
 	}
 	s.options.Logger.Warn("set a shard aside", "shard", shard, "directory", directory)
-	return remove(shard)
+	return s.deleteShard(shard)
 }
 
 // quarantineState moves the closed state in directory out of the store, if it exists.
 func (s *Store) quarantineState(shard cluster.Shard, directory string) error {
-	target := s.formatQuarantinePath(fmt.Sprintf("state-%d", shard))
+	target := s.formatQuarantinePath(fmt.Sprint(stateSubjectPrefix, shard))
 	if err := s.moveDirectory(directory, target); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

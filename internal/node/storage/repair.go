@@ -21,7 +21,7 @@ func (s *Store) RepairShard(shard cluster.Shard) error {
 		case err != nil:
 			return err
 		case !plan.keepsReplica:
-			return s.quarantineDamagedShard(shard)
+			return s.quarantineShard(shard)
 		case plan.baseIndex > plan.stored.BaseIndex:
 			s.options.Logger.Warn(discardedStartMessage, "shard", shard, "first_index", plan.stored.BaseIndex+1, "last_index", plan.baseIndex)
 			return s.discardEntries(shard, plan.baseIndex, plan.baseTerm, plan.appliedIndex)

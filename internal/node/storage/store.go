@@ -39,14 +39,6 @@ type Store struct {
 	locks     []io.Closer
 	// hasLostRecords says that OpenAndRepair could not replay all synced records.
 	hasLostRecords bool
-	// repairedClones holds the quarantined copies that OpenAndRepair has opened.
-	repairedClones []*Store
-	// unusableCopyNames holds the quarantined stores that it could not open, or that lack a state.
-	unusableCopyNames []string
-	// hadAllReplicas says that OpenAndRepair has found a store whose rebuild had finished.
-	hadAllReplicas bool
-	// markedLostShards is the argument of FinishRebuild's latest markCopiesReplaced since Open, or nil if there was none.
-	markedLostShards atomic.Pointer[[]cluster.Shard]
 
 	logs   *wal.Store
 	engine *statedb.Engine
@@ -168,6 +160,16 @@ func (s *Store) getShard(shard cluster.Shard) (*openedShard, error) {
 	return nil, fmt.Errorf("shard %d: %w", shard, disk.ErrClosed)
 }
 
+// findCatalogLog returns nil if the shard is absent.
+func (s *Store) findCatalogLog(shard cluster.Shard) *wal.CatalogLog {
+	for _, log := range s.logs.CloneCatalog().Logs {
+		if log.Shard == shard {
+			return log
+		}
+	}
+	return nil
+}
+
 // findLogOwner returns the shard that has log, or disk.ErrClosed if log has been deleted or replaced.
 func (s *Store) findLogOwner(log disk.Log) (cluster.Shard, *openedShard, error) {
 	s.mutex.Lock()
@@ -183,15 +185,7 @@ func (s *Store) findLogOwner(log disk.Log) (cluster.Shard, *openedShard, error) 
 // DeleteShard deletes the shard's log and state, if it exists. Their handles return disk.ErrClosed, and
 // the next OpenShard returns an empty shard.
 func (s *Store) DeleteShard(shard cluster.Shard) error {
-	return s.runExclusive(func() error { return s.dropShard(shard) })
-}
-
-// dropShard is deleteShard for a replica whose quarantined copies are obsolete too.
-func (s *Store) dropShard(shard cluster.Shard) error {
-	if err := s.markShardDropped(shard); err != nil {
-		return err
-	}
-	return s.deleteShard(shard)
+	return s.runExclusive(func() error { return s.deleteShard(shard) })
 }
 
 func (s *Store) deleteShard(shard cluster.Shard) error {
@@ -297,7 +291,7 @@ func (s *Store) Close() error {
 	return s.runExclusive(func() error {
 		s.isClosed = true
 		// With a complete catalog, damage in the newest segment affects only the logs of the damaged records.
-		err := errors.Join(s.closeRepairedClones(), s.logs.Close(), s.closeStates(), s.logs.SaveCatalog(), s.releaseResources())
+		err := errors.Join(s.logs.Close(), s.closeStates(), s.logs.SaveCatalog(), s.releaseResources())
 		return cmp.Or(s.failure.Get(), err)
 	})
 }

@@ -41,13 +41,10 @@ func (p *Participant) prepareImport(store Store, copies []Store, plan Plan, resu
 		}
 		if isStored {
 			result.QuarantinedCount++
-			if err := store.QuarantineDamagedShard(plan.Shard); err != nil {
-				return err
-			}
 		} else {
 			result.LearnerCount++
 		}
-		return importShard(store, copied, plan.Shard, base)
+		return importReplica(store, copied, plan.Shard, base, nil)
 	}, err
 }
 
@@ -69,10 +66,13 @@ func (p *Participant) buildImportBase(copied Store, plan Plan) (base disk.LogSta
 	}
 	log, stored, appliedIndex, err := openReplica(copied, plan.Shard)
 	switch owner := stored.ID.Node().String(); {
+	case errors.Is(err, disk.ErrCorrupt):
+		p.logger.Warn("skipping a damaged shard of the copy", "shard", plan.Shard, "error", err)
+		return base, false, nil
 	case err != nil || appliedIndex < plan.BaseIndex:
 		return base, false, err
-	// An earlier Apply has cleared the ID of a replica that will rejoin. plan.CopyHeads alone then decides.
-	case plan.Fork != nil && stored.ID != 0 && !slices.Contains(plan.Fork.Kept, owner):
+	// An earlier Apply has cleared the ID of a replica that will rejoin, and a quarantined one may have any. plan.CopyHeads alone then decides.
+	case plan.Fork != nil && stored.ID != 0 && !slices.Contains(plan.Fork.Kept, owner) && plan.SourceQuarantine == "":
 		return base, false, nil
 	case plan.Fork == nil && appliedIndex >= plan.Index && stored.LastTerm < plan.Term:
 		return base, false, fmt.Errorf("it has applied index %d, but the plan's log ends at %d: run inspect on it, and approve again", appliedIndex, plan.Index-1)
@@ -100,7 +100,7 @@ func (p *Participant) buildImportBase(copied Store, plan Plan) (base disk.LogSta
 // state proves that freeze.
 func claimsFreeze(copied Store, plan Plan, stored replica.Survivor, appliedIndex uint64) (bool, error) {
 	_, state, err := copied.OpenShard(plan.Shard)
-	if err != nil || !plan.MayLosePayments() {
+	if err != nil {
 		return false, err
 	}
 	hash, err := inspect.ReadRecoveryHash(state)
@@ -113,7 +113,7 @@ func (p *Participant) verifyCopiedState(copied Store, shard cluster.Shard) error
 		return err
 	}
 	if err = p.verifyState(p.manifest, shard, state); err != nil && !errors.Is(err, disk.ErrNotLoaded) {
-		return fmt.Errorf("the copied state is damaged or forged: %w", err)
+		return fmt.Errorf("the state is damaged or forged: %w", err)
 	}
 	return err
 }
@@ -137,9 +137,10 @@ func (p *Participant) isCopyOfPlannedLog(copied Store, plan Plan, stored replica
 	return isPlanned, cmp.Or(applied.err, applied.GetError())
 }
 
-// importShard installs copied's state of shard, with an empty log that starts at base.
-func importShard(store, copied Store, shard cluster.Shard, base disk.LogState) error {
-	_, state, err := copied.OpenShard(shard)
+// importReplica quarantines store's replica of shard, and installs copied's state. The new log starts at base, has copied's
+// entries up to base.LastIndex, and continues with laterEntries.
+func importReplica(store, copied Store, shard cluster.Shard, base disk.LogState, laterEntries []disk.Entry) error {
+	log, state, err := copied.OpenShard(shard)
 	if err != nil {
 		return err
 	}
@@ -148,8 +149,27 @@ func importShard(store, copied Store, shard cluster.Shard, base disk.LogState) e
 		return err
 	}
 	defer installation.Abort()
-	// Commit returns the error of a failed Set.
-	if err := state.Scan(nil, nil, false, func(key, value []byte) bool { return installation.Set(key, value) == nil }); err != nil {
+	var installErr error
+	err = state.Scan(nil, nil, false, func(key, value []byte) bool {
+		installErr = installation.Set(key, value)
+		return installErr == nil
+	})
+	appendEntries := func(entries []disk.Entry) {
+		for _, entry := range entries {
+			installErr = cmp.Or(installErr, installation.AppendEntry(entry))
+		}
+	}
+	for index := base.BaseIndex + 1; index <= base.LastIndex && cmp.Or(err, installErr) == nil; {
+		var entries []disk.Entry
+		entries, err = log.Entries(index, base.LastIndex+1, replica.MaxEntryBytes)
+		appendEntries(entries)
+		index += uint64(len(entries))
+	}
+	appendEntries(laterEntries)
+	if err := cmp.Or(err, installErr); err != nil {
+		return err
+	}
+	if err := store.QuarantineShard(shard); err != nil {
 		return err
 	}
 	return installation.Commit(base)

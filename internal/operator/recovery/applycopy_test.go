@@ -1,17 +1,11 @@
 package recovery
 
 import (
-	"fmt"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // newImportPlan returns a plan that continues from the log with the description of newMemoryStore.
@@ -68,17 +62,5 @@ func TestImportTakesACopyThatWasPreparedToRejoin(t *testing.T) {
 		if _, isAvailable, err := p.buildImportBase(copied, plan); err != nil || isAvailable != expected {
 			t.Errorf("copy of log %q: isAvailable = %t, error = %v, expected %t", description, isAvailable, err, expected)
 		}
-	}
-}
-
-func TestMissingSegmentOfACopyNamesOnlyThatCopy(t *testing.T) {
-	p := newParticipants()[0]
-	p.settings = &config.Node{DataDir: t.TempDir(), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
-	options := storage.Options{DataDir: t.TempDir(), AnchorFile: filepath.Join(t.TempDir(), "anchor")}
-	err := p.useStore(storage.OpenOrCreate, func(Store) error {
-		return p.useStoreAt(options, config.LocateDefaultHistory(options.DataDir), func(Store) error { return disk.ErrNotLoaded })
-	})
-	if message := fmt.Sprint(err); !strings.Contains(message, options.DataDir) || strings.Contains(message, p.settings.DataDir) {
-		t.Errorf("error = %s, expected only the directory %s", message, options.DataDir)
 	}
 }

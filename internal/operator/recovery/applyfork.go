@@ -35,10 +35,8 @@ func (p *Participant) prepareForkedShard(store Store, plan Plan, result *Result)
 	}
 	result.QuarantinedCount++
 	return func() error {
-		if plan.Fork.MayLosePayments {
-			if err := p.writeDroppedPayments(applied, plan); err != nil {
-				return err
-			}
+		if err := p.writeDroppedPayments(applied, plan); err != nil {
+			return err
 		}
 		return store.QuarantineShard(plan.Shard)
 	}, nil

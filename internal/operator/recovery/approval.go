@@ -41,7 +41,7 @@ type SignedPlan struct {
 	// Signature covers all other fields. The others cover only what goes into a shard's log.
 	Signature []byte `json:"signature"`
 
-	// releasedText is the compact JSON of a file in releasedApprovalFormat.
+	// releasedText is the compact JSON of an earlier release's file.
 	releasedText string
 }
 
@@ -58,16 +58,18 @@ func (a *SignedPlan) buildStatement() []byte {
 type Plan struct {
 	Shard  cluster.Shard `json:"shard"`
 	Source uint64        `json:"source,string"`
-	Index  uint64        `json:"index"`
-	Term   uint64        `json:"term"`
-	Time   uint64        `json:"time"`
+	// SourceQuarantine is Log.Quarantine of the source.
+	SourceQuarantine string `json:"source_quarantine,omitempty"`
+	Index            uint64 `json:"index"`
+	Term             uint64 `json:"term"`
+	Time             uint64 `json:"time"`
 	// LossTime and HoldsSeals are those of a logformat.Recovery.
 	LossTime   uint64 `json:"loss_time,omitempty"`
 	HoldsSeals bool   `json:"hold_seals,omitempty"`
 	Seals      Seals  `json:"seals,omitzero"`
-	// Hash is the ledger's recovery hash after the plan's commands. It is zero without a freeze, and in the plans of earlier releases.
+	// Hash is the ledger's recovery hash after the plan's commands. It can be zero in the plans of earlier releases.
 	Hash api.Hash `json:"recovery_hash,omitzero"`
-	// HasUnlistedSeals says that Seals.Dropped may lack seals of a reported log, which is damaged or was not compared.
+	// HasUnlistedSeals says that Seals.Dropped may lack seals of a reported log, which is damaged.
 	HasUnlistedSeals bool `json:"unlisted_seals,omitempty"`
 	// BaseIndex is that of the source's log. A node that lacks the entries up to it needs a copy, because
 	// there is no checkpoint until four voters let the shard commit again.
@@ -80,18 +82,18 @@ type Plan struct {
 	Origin    Origin `json:"origin"`
 	// HasMissedRecovery says that the source's log lacks an earlier recovery, whose log may have signed payments.
 	HasMissedRecovery bool `json:"missed_recovery,omitempty"`
-	// Fork is set if the shard has forked.
+	// Fork is set if the shard has forked, or if the operators have chosen a source that is behind another copy.
 	Fork *ForkPlan `json:"fork,omitempty"`
 }
 
 // GetSourceNode returns the node whose log the shard continues from.
 func (p Plan) GetSourceNode() cluster.NodeID { return replica.ID(p.Source).Node() }
 
-// MayLosePayments reports whether the plan freezes the shard's businesses.
-func (p Plan) MayLosePayments() bool { return p.Fork == nil || p.Fork.MayLosePayments }
+// GetSourceName returns the name of that copy.
+func (p Plan) GetSourceName() string { return formatCopyName(p.GetSourceNode(), p.SourceQuarantine) }
 
 // HasUnknownStart reports whether no report bounds the start of the loss.
-func (p Plan) HasUnknownStart() bool { return p.MayLosePayments() && p.LossTime == earliestLogTime }
+func (p Plan) HasUnknownStart() bool { return p.LossTime == earliestLogTime }
 
 // canReplayFrom reports whether a replica with commitIndex can catch up from the source's log. An inexact term
 // can match an entry that was replaced, and fail to match the committed one.
@@ -101,12 +103,15 @@ func (p Plan) canReplayFrom(commitIndex uint64) bool {
 
 // needsCopy reports whether the node of log can rejoin only with a copy.
 func (p Plan) needsCopy(log Log) bool {
-	return p.BaseIndex > 0 && log.Replica != p.Source && (log.IsIncomplete || !p.canReplayFrom(log.CommitIndex))
+	return p.BaseIndex > 0 && log.getNode() != p.GetSourceNode() && log.Quarantine == "" && (log.IsIncomplete || !p.canReplayFrom(log.CommitIndex))
 }
 
 // canSupplyCopy reports whether a node can import the state of log.
 func (p Plan) canSupplyCopy(log Log) bool {
-	return p.BaseIndex > 0 && !p.needsCopy(log) && (p.Fork == nil || slices.Contains(p.Fork.Kept, log.getNode().String()))
+	if log.getNode() == p.GetSourceNode() || log.Quarantine != "" {
+		return p.BaseIndex > 0 && log.getName() == p.GetSourceName()
+	}
+	return p.BaseIndex > 0 && !p.needsCopy(log) && (p.Fork == nil || slices.Contains(p.Fork.Kept, log.getName()))
 }
 
 func (p Plan) convert() replica.RecoveryPlan {
@@ -153,7 +158,7 @@ func (p *Participant) listCommandStatements(plan Plan) (statements [][]byte) {
 
 // Approve signs a plan for each shard in which reports show a fork, or fewer than three voters that
 // can continue it. The same reports, in any order, give the same plans. It does not use the data directory.
-// banned holds the operators that are taken as dishonest, whose reports must be left out. previous holds approvals of
+// It needs Sources for a forked shard. banned holds the operators that are taken as dishonest, whose reports must be left out. previous holds approvals of
 // earlier recoveries.
 func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, previous ...*SignedPlan) (*SignedPlan, error) {
 	for _, approval := range previous {
@@ -178,21 +183,31 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 		}
 		reportTime = max(reportTime, report.Time)
 	}
-	hasConflict := hasManifestConflict(reports)
+	hasConflict, forkedShards := hasManifestConflict(reports), []cluster.Shard(nil)
 	for shard := range cluster.Shard(p.manifest.ShardCount) {
-		confirmRecoveries(logs[shard], reports, listPreviousPlans(previous))
-		isForked := hasConflict && len(logs[shard]) > 0 || detectFork(logs[shard])
-		plan, err := planShard(logs[shard], previousPlans, isForked, banned, reportTime)
-		if isForked && err != nil {
-			return nil, err
-		} else if err != nil {
+		proposed := proposeSource(logs[shard])
+		if proposed == nil {
 			approval.LostShards = append(approval.LostShards, shard)
 			continue
 		}
-		if !isForked && !plan.HasMissedRecovery && countVoters(logs[shard], findSourceLog(logs[shard], plan)) >= cluster.Threshold {
+		isForked := hasConflict || detectFork(selectStoredLogs(logs[shard], proposed))
+		if !isForked && len(proposed.selectMissedPlans(previousPlans)) == 0 && countVoters(logs[shard], proposed) >= cluster.Threshold {
 			continue
 		}
-		if err := p.checkSourceOpens(findSourceLog(logs[shard], plan), reports); err != nil {
+		source := p.Sources.find(logs[shard])
+		//guard:reject I10 TestForkNeedsANamedSource
+		if isForked && source == nil {
+			if err := checkComparisons(logs[shard]); err != nil {
+				return nil, err
+			}
+			forkedShards = append(forkedShards, shard)
+			continue
+		}
+		source = cmp.Or(source, proposed)
+		//guard:require I3 TestSourceBehindAnotherCopyDropsThatCopy only=LastIndex
+		dropsLogs := isForked || source.LastIndex != proposed.LastIndex || source.LastTerm != proposed.LastTerm || detectFork(selectStoredLogs(logs[shard], source))
+		plan, err := planShard(source, logs[shard], previousPlans, dropsLogs, banned, reportTime)
+		if err := cmp.Or(err, p.checkSourceOpens(source, reports)); err != nil {
 			return nil, err
 		}
 		approval.Plans = append(approval.Plans, plan)
@@ -207,6 +222,9 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 			signatures = append(signatures, p.signStatement(statement)...)
 		}
 		approval.CommandSignatures = append(approval.CommandSignatures, signatures)
+	}
+	if len(forkedShards) > 0 {
+		return nil, fmt.Errorf("shards %v have forked: %w", forkedShards, ErrSourceRequired)
 	}
 	possibleForkers := p.selectPossibleForkers(logs, previousPlans)
 	approval.Banned, approval.Spared = (banned & possibleForkers).ListNumbers(), (banned &^ possibleForkers).ListNumbers()
@@ -297,66 +315,49 @@ func CheckReportTimes(reports []*Report, approvalPath string) error {
 		"otherwise run inspect on the node again, with or without data, or leave the report out if the node is gone", reports[index].getNodeID(), approvalPath)
 }
 
-func planShard(logs []Log, previous []PreviousPlan, isForked bool, banned cluster.OperatorSet, reportTime uint64) (plan Plan, err error) {
-	var source *Log
-	if isForked {
-		if source, plan.Fork, err = planFork(logs, banned); err != nil {
-			return Plan{}, err
-		}
-		if err := source.checkNotSuperseded(logs); err != nil {
-			return Plan{}, err
-		}
+// planShard returns the plan that continues from source, one of logs. dropsLogs says that others may have applied entries that it lacks.
+func planShard(source *Log, logs []Log, previous []PreviousPlan, dropsLogs bool, banned cluster.OperatorSet, reportTime uint64) (Plan, error) {
+	plan := Plan{Shard: source.Shard, SourceQuarantine: source.Quarantine, BaseIndex: source.BaseIndex, Origin: Origin{source.RecoveryTime}}
+	// The other logs, and the recoveries that source has missed, only raise the plan's term and time.
+	missed, survivors := source.selectMissedPlans(previous), []replica.Survivor{source.convert()}
+	for _, log := range logs {
+		survivors = append(survivors, replica.Survivor{Term: log.Term, RecoveryTime: log.RecoveryTime})
 	}
-	survivors := make([]replica.Survivor, len(logs))
-	for i := range logs {
-		// After a fork, the other logs only raise the plan's term and time.
-		if survivors[i] = logs[i].convert(); isForked && source != &logs[i] {
-			survivors[i] = replica.Survivor{Term: logs[i].Term, RecoveryTime: logs[i].RecoveryTime}
-		}
+	// The term of a lost recovery shows a log that no report describes, and so does a ban without a fork.
+	hasUnknownLog := source.IsRecoveryUnfinished || !dropsLogs && (banned != 0 || slices.ContainsFunc(survivors, source.convert().LacksTermOf))
+	for _, earlier := range missed {
+		survivors = append(survivors, replica.Survivor{Term: earlier.Term, RecoveryTime: earlier.Time})
 	}
 	chosen, err := replica.PlanRecovery(survivors, reportTime)
 	if err != nil {
 		return Plan{}, err
 	}
-	plan.Shard, plan.Source, plan.Index = logs[0].Shard, uint64(chosen.Source), chosen.Index
-	source = findSourceLog(logs, plan)
-	missed, withMissed := source.selectMissedPlans(previous), slices.Clone(survivors)
-	for _, earlier := range missed {
-		withMissed = append(withMissed, replica.Survivor{Term: earlier.Term, RecoveryTime: earlier.Time})
+	plan.Source, plan.Index, plan.Term, plan.Time = uint64(chosen.Source), chosen.Index, chosen.Term, chosen.Time
+	plan.HasInexactBaseTerm, plan.HasMissedRecovery = !dropsLogs && source.IsIncomplete && source.BaseIndex > 0, len(missed) > 0
+	if logs = slices.DeleteFunc(slices.Clone(logs), func(log Log) bool { return log.isAbandonedBy(source) }); dropsLogs {
+		if err := checkComparisons(logs); err != nil {
+			return Plan{}, err
+		}
+		if plan.Fork, err = planFork(source, logs, banned); err != nil {
+			return Plan{}, err
+		}
 	}
-	if chosen, err = replica.PlanRecovery(withMissed, reportTime); err != nil {
-		return Plan{}, err
-	}
-	plan.Term, plan.Time, plan.BaseIndex = chosen.Term, chosen.Time, source.BaseIndex
-	plan.HasInexactBaseTerm = !isForked && source.IsIncomplete && source.BaseIndex > 0
-	plan.Origin, plan.HasMissedRecovery = Origin{source.RecoveryTime, source.servedRecoveryTime}, len(missed) > 0
-	if isForked && plan.HasMissedRecovery {
-		plan.Fork.MayLosePayments = true
-	}
-	// The term of a lost recovery shows a log that no report describes, and so does a ban without a fork.
-	hasUnknownLog := source.IsRecoveryUnfinished || !isForked && (banned != 0 || slices.ContainsFunc(survivors, source.convert().LacksTermOf))
 	if plan.LossTime = source.findLossTime(plan.Fork, missed); hasUnknownLog {
 		plan.LossTime = earliestLogTime
 	}
 	//guard:effect I3 TestPlanHasTheVotesOfAllReports
 	plan.addVotes(logs, source.selectUnappliedPlans(previous))
-	if plan.MayLosePayments() {
-		if err := plan.addSeals(source, logs, previous, hasUnknownLog); err != nil {
-			return Plan{}, err
-		}
-		hashes := plan.computeHashes()
-		plan.Hash = hashes[len(hashes)-1]
+	if err := plan.addSeals(source, logs, previous, hasUnknownLog); err != nil {
+		return Plan{}, err
 	}
+	hashes := plan.computeHashes()
+	plan.Hash = hashes[len(hashes)-1]
 	for _, log := range logs {
 		if plan.canSupplyCopy(log) {
 			plan.CopyHeads = append(plan.CopyHeads, log.getHead())
 		}
 	}
 	return plan, nil
-}
-
-func findSourceLog(logs []Log, plan Plan) *Log {
-	return &logs[slices.IndexFunc(logs, func(log Log) bool { return log.Replica == plan.Source })]
 }
 
 // countVoters counts the logs that can form a quorum without a recovery: the voters in the membership of
@@ -398,7 +399,7 @@ func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Sha
 		if !reflect.DeepEqual(approval.Plans, approvals[0].Plans) || !slices.Equal(approval.Banned, approvals[0].Banned) ||
 			!slices.Equal(approval.LostShards, approvals[0].LostShards) ||
 			len(approval.Successors) != len(approvals[0].Successors) {
-			return nil, fmt.Errorf("operators %d and %d signed different plans: both must use the same reports, bans and previous approvals", approvals[0].Operator, approval.Operator)
+			return nil, fmt.Errorf("operators %d and %d signed different plans: both must use the same reports, sources, bans and previous approvals", approvals[0].Operator, approval.Operator)
 		}
 		operators = operators.With(approval.Operator)
 		for i, plan := range approval.Plans {
@@ -416,9 +417,9 @@ func (p *Participant) combineApprovals(approvals []*SignedPlan) (map[cluster.Sha
 	return plans, p.checkOwnKey()
 }
 
-// checkApprovalFile suffices for the approval of an earlier recovery, which may have releasedApprovalFormat.
+// checkApprovalFile suffices for the approval of an earlier recovery, which an earlier release may have written.
 func (p *Participant) checkApprovalFile(approval *SignedPlan) error {
-	if err := p.checkHeader(approval.header, approvalFormat); err != nil && approval.header != p.newHeader(releasedApprovalFormat) {
+	if err := p.checkHeader(approval.header, approvalFormat); err != nil && (!isReleasedFormat(approval.Format) || approval.header != p.newHeader(approval.Format)) {
 		return err
 	}
 	manifest, err := p.adoptChain(approval.Successors)
@@ -432,7 +433,7 @@ func (p *Participant) checkApprovalFile(approval *SignedPlan) error {
 }
 
 func (p *Participant) checkApproval(approval *SignedPlan) error {
-	if approval.Format == releasedApprovalFormat {
+	if isReleasedFormat(approval.Format) {
 		return errors.New("an earlier release has written it: run apply with that release, or begin again with inspect")
 	}
 	if err := p.checkHeader(approval.header, approvalFormat); err != nil {

@@ -13,7 +13,7 @@ func (p *Participant) selectPossibleForkers(logs map[cluster.Shard][]Log, previo
 	manifests, possible := p.credentials.Manifests, cluster.AllOperators
 	var forkEpoch, provenEpoch api.KeyEpoch
 	for _, shardLogs := range logs {
-		if !detectFork(shardLogs) {
+		if shardLogs = selectStoredLogs(shardLogs, nil); !detectFork(shardLogs) {
 			continue
 		}
 		for _, log := range shardLogs {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -102,14 +101,6 @@ func (a *appliedLog) loadHash(index uint64) []byte {
 	return a.GetStoredHash(index)
 }
 
-// readHeadOrLast is readHead for a head that bounds what the replica has released. The last one is a safe substitute.
-func (a *appliedLog) readHeadOrLast(index uint64) Head {
-	if head := a.readHead(index); index == 0 || index >= a.firstReadableIndex {
-		return head
-	}
-	return a.readHead(a.GetHead().Index)
-}
-
 // readHead returns the zero Head if the ledger has no hash of index.
 func (a *appliedLog) readHead(index uint64) Head {
 	head := Head{Index: index, Hash: bytes.Clone(a.loadHash(index))}
@@ -174,11 +165,6 @@ func (a *appliedLog) findCommonIndex(heads []Head) (index uint64) {
 	return index
 }
 
-// findFirstHashedIndex returns the lowest index for which readHead can succeed.
-func (a *appliedLog) findFirstHashedIndex() uint64 {
-	return uint64(sort.Search(int(a.GetHead().Index), func(index int) bool { return a.loadHash(uint64(index)) != nil }))
-}
-
 // openLedger returns a stopped replica's ledger, after all entries that the replica may have applied.
 func (p *Participant) openLedger(store Store, shard cluster.Shard) (*appliedLog, error) {
 	applied, _, err := p.replayLog(store, shard, math.MaxUint64)
@@ -237,32 +223,27 @@ func (a *appliedLog) inspectCommit(described *Log) {
 	described.OpenSeals, described.Votes = a.ListOpenSeals(unapplied...), describeVotes(a.votes)
 }
 
-// inspectHeads completes described with the replica's heads, and compares its log with those of others.
-func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte, others []Log, maxSealCount int) error {
-	certifiedIndex, isBlocked, err := fork.InspectState(hostState)
-	if err != nil {
+// inspectHeads completes described with the replica's heads, and compares its log with those of the earlier reports.
+func (i *inspection) inspectHeads(store Store, described *Log, hostState []byte) (err error) {
+	if _, described.IsBlocked, err = fork.InspectState(hostState); err != nil {
 		return err
 	}
 	if described.NeedsAdmission, err = fork.NeedsAdmission(hostState); err != nil {
 		return err
 	}
-	openLedger := p.openReadableLedger
-	if len(others) > 0 { // The last entries may be those that differ.
-		openLedger = p.openLedger
+	openLedger := i.openReadableLedger
+	if len(i.others[described.Shard]) > 0 && described.Quarantine == "" { // The last entries may be those that differ.
+		openLedger = i.openLedger
 	}
 	applied, err := openLedger(store, described.Shard)
 	if err != nil {
 		return err
 	}
-	signedIndex, err := applied.FindLastSignedIndex()
-	if errors.Is(err, disk.ErrNotLoaded) {
-		signedIndex, err = applied.GetHead().Index, nil
+	if described.SignedIndex, err = applied.FindLastSignedIndex(); errors.Is(err, disk.ErrNotLoaded) {
+		described.SignedIndex = 0
 	} else if err != nil {
 		return err
 	}
-	// Under logformat.EntryVersion1 a seal opened without a certificate.
-	described.Certified = applied.readHeadOrLast(max(certifiedIndex, applied.findFirstHashedIndex()))
-	described.IsBlocked, described.Signed = isBlocked, applied.readHeadOrLast(signedIndex)
 	last := applied.GetHead().Index
 	applied.inspectCommit(described)
 	described.OldestKeyEpoch, described.KeyEpoch = applied.GetEpochStatus().OldestEpoch, applied.GetManifest().Epoch
@@ -271,22 +252,6 @@ func (p *Participant) inspectHeads(store Store, described *Log, hostState []byte
 			described.Heads = append(described.Heads, head)
 		}
 	}
-	var commonIndexes []uint64
-	for _, other := range others {
-		for _, head := range []Head{other.getHead(), other.Certified, other.Signed} {
-			if head.Index != 0 {
-				described.Compared = append(described.Compared, applied.compareHead(head))
-			}
-		}
-		if !described.findComparison(other.getHead()).IsOnLog {
-			commonIndexes = append(commonIndexes, applied.findCommonIndex(other.Heads))
-		}
-	}
-	if len(commonIndexes) > 0 {
-		commonIndex := slices.Min(commonIndexes)
-		described.ForkTime = applied.findForkTime(commonIndex)
-		err = applied.inspectForkSeals(described, commonIndex, maxSealCount)
-	}
-	err = cmp.Or(err, p.adoptLoggedChain(applied, described), applied.inspectTruncatedEntries(store, described))
+	err = cmp.Or(i.compareLogs(applied, described), i.adoptLoggedChain(applied, described), applied.inspectTruncatedEntries(store, described, i.statelessLogs[described.Shard]))
 	return cmp.Or(err, applied.err, applied.GetError())
 }

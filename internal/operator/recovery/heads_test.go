@@ -53,25 +53,24 @@ func newMemoryStore(operator cluster.Operator, description string) memoryStore {
 func TestComparedHeadsShowAFork(t *testing.T) {
 	for _, test := range []struct {
 		name, logs, expectedKept string
-		mayLosePayments          bool
 	}{
-		{"both sides were upgraded", "AXab AXab AXab AYc AYc", "1.1 2.1 3.1", true},
-		{"one side was upgraded", "AXXa AXXa AXXa AYYY AY", "1.1 2.1 3.1", true},
-		{"no side was upgraded", "AX AX AX AY AY", "1.1 2.1 3.1", true},
-		{"only the terms differ", "a2 a2 a2 a2 a3", "1.1 2.1 3.1 4.1", false},
-		{"replicas lag since before the upgrade", "AXab AXa AXab AX A", "", false},
+		{"both sides were upgraded", "AXab AXab AXab AYc AYc", "1.1 2.1 3.1"},
+		{"one side was upgraded", "AXXa AXXa AXXa AYYY AY", "1.1 2.1 3.1"},
+		{"no side was upgraded", "AX AX AX AY AY", "1.1 2.1 3.1"},
+		{"only the terms differ", "a2 a2 a2 a2 a3", "1.1 2.1 3.1 4.1"},
+		{"replicas lag since before the upgrade", "AXab AXa AXab AX A", ""},
 	} {
 		p, reports := newParticipants(), []*Report(nil)
 		for range 2 {
 			reports = inspectLogs(t, p, test.logs, reports)
 		}
 		plan := new(ForkPlan)
-		approval, err := p[0].Approve(reports, 0)
+		approval, err := approveWithFirstSource(p[0], reports, 0)
 		if err == nil {
 			plan = cmp.Or(approval.Plans[0].Fork, plan)
 		}
-		if strings.Join(plan.Kept, " ") != test.expectedKept || plan.MayLosePayments != test.mayLosePayments {
-			t.Errorf("%+v: nodes %v are kept, MayLosePayments = %t, error = %v", test, plan.Kept, plan.MayLosePayments, err)
+		if strings.Join(plan.Kept, " ") != test.expectedKept {
+			t.Errorf("%+v: nodes %v are kept, error = %v", test, plan.Kept, err)
 		}
 	}
 }

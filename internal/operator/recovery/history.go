@@ -41,8 +41,6 @@ type PreviousPlan struct {
 // Origin describes the log that a plan continues.
 type Origin struct {
 	RecoveryTime uint64 `json:"epoch_time,omitempty"`
-	// ServedRecoveryTime is the result of findServedRecoveryTime.
-	ServedRecoveryTime uint64 `json:"served_time,omitempty"`
 }
 
 func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
@@ -55,9 +53,6 @@ func listReportedPlans(reports []*Report) (plans []PreviousPlan) {
 func listPreviousPlans(approvals []*SignedPlan) (plans []PreviousPlan) {
 	for _, approval := range approvals {
 		for _, plan := range approval.Plans {
-			if approval.Format == releasedApprovalFormat { // It does not say whether its origin has served.
-				plan.Origin.ServedRecoveryTime = plan.Origin.RecoveryTime
-			}
 			plans = append(plans, PreviousPlan{
 				plan.Shard, plan.Term, plan.Time, plan.LossTime, plan.Origin, plan.Seals, plan.HoldsSeals, approval.Spared, api.KeyEpoch(len(approval.Successors)),
 			})

@@ -115,9 +115,9 @@ func TestReportOfAnEmptyNodeHoldsOnlyAppliedPlans(t *testing.T) {
 	p := newParticipantsWithDirectories(t)
 	reports := inspectLogs(t, p, "ab", nil)
 	approvals := []*SignedPlan{writeApproval(t, p[1], reports), writeApproval(t, p[2], reports), writeApproval(t, p[3], reports)}
-	before, beforeErr := p[1].Inspect(nil)
+	before, beforeErr := p[1].Inspect(nil, "")
 	_, applyErr := p[1].Apply(approvals)
-	after, afterErr := p[1].Inspect(nil)
+	after, afterErr := p[1].Inspect(nil, "")
 	if err := errors.Join(beforeErr, applyErr, afterErr); err != nil || len(before.AppliedPlans) > 0 {
 		t.Fatalf("the report before Apply is %+v with error %v, expected no AppliedPlans", before, err)
 	}
@@ -181,15 +181,6 @@ func TestLossStartsAtTheFirstMissedRecovery(t *testing.T) {
 	}
 }
 
-func TestForkPlanFreezesAfterAMissedRecovery(t *testing.T) {
-	const logs = "a2 a2 a2 a2 a3"
-	p := newParticipantsWithDirectories(t)
-	missed := approve(t, p[0], inspectLogs(t, p, "a", nil)...)
-	if plan := writeApproval(t, p[0], inspectLogs(t, p, logs, inspectLogs(t, p, logs, nil)), missed).Plans[0]; !plan.Fork.MayLosePayments {
-		t.Errorf("fork plan = %+v, expected MayLosePayments", plan.Fork)
-	}
-}
-
 func signReport(p *Participant, report *Report) *Report {
 	report.Signature = p.signStatement(report.buildStatement())
 	return report
@@ -250,7 +241,7 @@ func TestInspectRejectsAStoredApprovalWithADamagedHeader(t *testing.T) {
 		if err := p.storeApprovals(appliedInfix, approval); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := p.Inspect(nil); !strings.Contains(fmt.Sprint(err), expectedText) {
+		if _, err := p.Inspect(nil, ""); !strings.Contains(fmt.Sprint(err), expectedText) {
 			t.Errorf("Inspect = %v, expected an error with %q", err, expectedText)
 		}
 	}
@@ -259,7 +250,7 @@ func TestInspectRejectsAStoredApprovalWithADamagedHeader(t *testing.T) {
 func TestInspectIgnoresAChecksumFile(t *testing.T) {
 	p := newParticipantsWithDirectories(t)[0]
 	writeErr := os.WriteFile(p.settings.KeyFile+appliedInfix+"1.json.sha256", []byte("checksum"), 0o600)
-	if _, err := p.Inspect(nil); errors.Join(writeErr, err) != nil {
+	if _, err := p.Inspect(nil, ""); errors.Join(writeErr, err) != nil {
 		t.Error(errors.Join(writeErr, err))
 	}
 }

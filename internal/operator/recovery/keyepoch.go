@@ -81,7 +81,7 @@ func (p *Participant) isRejected(manifests *cluster.ManifestChain) bool {
 // hasManifestConflict reports whether some nodes have followed a rejected successor. They exchanged no heads with the others, in any shard.
 func hasManifestConflict(reports []*Report) bool {
 	return slices.ContainsFunc(reports, func(report *Report) bool {
-		return slices.ContainsFunc(report.Logs, func(log Log) bool { return log.HasRejectedCertificate })
+		return slices.ContainsFunc(report.Logs, func(log Log) bool { return log.HasRejectedCertificate && log.Quarantine == "" })
 	})
 }
 
@@ -142,12 +142,14 @@ func (p *Participant) buildEpochCommand(plan Plan) *logformat.RecoverEpochs {
 	return &logformat.RecoverEpochs{Index: plan.Index + 1, Successors: p.listSuccessors()}
 }
 
-// claimDataDirectory keeps a newcomer from continuing its predecessor's replicas. Those of another slot get new IDs anyway.
-func (p *Participant) claimDataDirectory(store diskStore) error {
+// checkDataDirectoryOwner keeps a newcomer from continuing its predecessor's replicas. Those of another slot get new IDs anyway.
+// It writes nothing. isUnclaimed says that store exists, and has no replica of this slot.
+func (p *Participant) checkDataDirectoryOwner(store Store) (isUnclaimed bool, _ error) {
+	opened, exists := store.(diskStore)
 	for _, shard := range store.ListShards() {
 		if _, stored, _, err := openReplica(store, shard); err != nil || stored.ID.Node().Operator() == p.node.Operator() {
-			return node.ClaimDataDirectory(p.settings, store.Store, p.credentials)
+			return false, node.ClaimDataDirectory(p.settings, opened.Store, p.credentials)
 		}
 	}
-	return node.StoreJoiningEpoch(p.settings, p.credentials)
+	return exists, nil
 }

@@ -1,27 +1,23 @@
 // Package recovery restarts the shards that have lost three or more voters, or whose log has forked.
 //
-// It has three steps, which run on stopped nodes and exchange only public files. Inspect describes
-// a surviving node's logs. Approve derives a plan from all those reports and signs it. Apply
-// carries out a plan that three operators signed.
+// It has three steps, which run on stopped nodes and exchange only public files. Inspect describes each copy of a log
+// that a node has: live, a backup or quarantined. Approve signs a plan that continues each shard from one copy, its source.
+// Apply carries out a plan that three operators signed, and verifies each state that comes from such a source or has no anchor.
 //
-// The most up-to-date survivor of each shard becomes its only voter. The write that does this also
-// appends a logformat.FreezeAll, so the freeze precedes every later entry: the lost replicas may have
-// committed payments and policy changes that no survivor has. They may also have replaced the source's last entries,
-// so a logformat.Recovery names the seals that are known to be committed. It also has the reported votes of direct rounds.
+// The source becomes its shard's only voter. The write that does this also appends a logformat.FreezeAll, so the freeze precedes
+// every later entry: other replicas may have committed payments and policy changes that the source lacks. They may also have replaced
+// its last entries, so a logformat.Recovery names the seals that are known to be committed. It also has the reported votes of direct rounds.
 //
-// After a fork, Inspect runs a second time, and compares the node's log with the heads of all first reports.
-// The source is then a log that holds all that can have been opened, and no freeze is needed. If there is no
-// such log, the shard is frozen too, and the plan consumes the request IDs that the dropped replicas have sealed.
+// Approve proposes the most up-to-date copy. After a fork it proposes none: Inspect runs a second time and compares each copy with the
+// heads of all first reports, and the operators name the source. The plan then consumes the request IDs that the dropped logs have sealed.
 package recovery
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -30,19 +26,17 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/replica"
 	"github.com/cuvane/cuvane/internal/core/secrets"
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // The formats of the two kinds of file.
 const (
 	formatPrefix   = "cuvane-recovery-"
-	reportFormat   = "cuvane-recovery-report-v4"
-	approvalFormat = "cuvane-recovery-approval-v4"
+	reportFormat   = "cuvane-recovery-report-v5"
+	approvalFormat = "cuvane-recovery-approval-v5"
 )
 
 // header starts each file.
@@ -53,6 +47,9 @@ type header struct {
 
 // Participant is one node's part in a recovery.
 type Participant struct {
+	// Sources overrides the proposals of Approve. Inspect then lists every seal that those copies lack.
+	Sources Sources
+
 	settings *config.Node
 	// manifest is the first one.
 	manifest    *cluster.Manifest
@@ -67,59 +64,6 @@ type Participant struct {
 
 // A StateVerifier returns an error if the signatures in a shard's state do not support it.
 type StateVerifier func(*cluster.Manifest, cluster.Shard, disk.Reader) error
-
-// Store is the storage of a stopped node, with the methods of storage.Store. Its states include their history segments.
-type Store interface {
-	Trust() disk.Trust
-	ConfirmTrust() error
-	ListShards() []cluster.Shard
-	OpenShard(cluster.Shard) (disk.Log, disk.State, error)
-	QuarantineShard(cluster.Shard) error
-	QuarantineDamagedShard(cluster.Shard) error
-	InstallShard(cluster.Shard) (disk.Installation, error)
-	VisitTruncatedEntries(cluster.Shard, func(disk.Entry)) error
-	// InspectSegments reports whether history_url has a segment of a shard, and how many of its replica's it lacks.
-	InspectSegments(cluster.Shard) (hasSegments bool, missingCount int, err error)
-}
-
-type diskStore struct {
-	*storage.Store
-	segments *history.Service
-}
-
-func (s diskStore) OpenShard(shard cluster.Shard) (disk.Log, disk.State, error) {
-	log, state, err := s.Store.OpenShard(shard)
-	return log, s.segments.OpenBlocking(shard, state), err
-}
-
-func (s diskStore) InstallShard(shard cluster.Shard) (disk.Installation, error) {
-	return s.Store.InstallShard(shard)
-}
-
-func (s diskStore) InspectSegments(shard cluster.Shard) (hasSegments bool, missingCount int, err error) {
-	if hasSegments, err = s.segments.HasSegments(shard); err != nil || !slices.Contains(s.ListShards(), shard) {
-		return hasSegments, 0, err
-	}
-	_, state, err := s.Store.OpenShard(shard)
-	if err == nil {
-		missingCount, err = s.segments.CountAbsentSegments(shard, state)
-	}
-	return hasSegments, missingCount, err
-}
-
-// emptyStore stands for a data directory without a store. No step opens a shard that is not listed, or installs one without a copy.
-type emptyStore struct {
-	Store
-	segments *history.Service
-}
-
-func (emptyStore) Trust() disk.Trust           { return disk.TrustNone }
-func (emptyStore) ListShards() []cluster.Shard { return nil }
-
-func (s emptyStore) InspectSegments(shard cluster.Shard) (hasSegments bool, missingCount int, err error) {
-	hasSegments, err = s.segments.HasSegments(shard)
-	return hasSegments, 0, err
-}
 
 // NewParticipant loads the node's manifests and key files.
 func NewParticipant(settings *config.Node, logger *slog.Logger, verifyState StateVerifier) (*Participant, error) {
@@ -151,36 +95,6 @@ func (p *Participant) checkHeader(actual header, format string) error {
 
 func (p *Participant) getScope(shard cluster.Shard) replica.Scope {
 	return replica.Scope{Cluster: p.clusterID, Shard: shard, Manifest: p.manifest, Successors: p.listSuccessors()}
-}
-
-// useStore fails if the node is running, because that holds the data directory's lock.
-func (p *Participant) useStore(mode storage.OpenMode, use func(Store) error) error {
-	return p.useStoreAt(storage.Options{DataDir: p.settings.DataDir, AnchorFile: p.settings.AnchorFile, Mode: mode}, p.settings.GetHistoryURL(), use)
-}
-
-func (p *Participant) useStoreAt(options storage.Options, historyURL string, use func(Store) error, fallbackURLs ...string) error {
-	segments, err := node.OpenCombinedHistory(p.manifest, historyURL, fallbackURLs)
-	if err != nil {
-		return err
-	}
-	options.ArchiveDirectories, options.Logger = node.ListArchiveDirectories(p.settings), p.logger
-	store, err := node.OpenClusterStore(p.manifest, historyURL, options)
-	if errors.Is(err, storage.ErrNoStore) {
-		return use(emptyStore{segments: segments})
-	} else if err != nil {
-		return err
-	}
-	if options.DataDir == p.settings.DataDir {
-		err = p.claimDataDirectory(diskStore{store, segments})
-	}
-	if err == nil {
-		err = use(diskStore{store, segments})
-	}
-	if errors.Is(err, disk.ErrNotLoaded) {
-		// It does not wrap err, or the enclosing store of a copy would name its own historyURL too.
-		err = fmt.Errorf("%s: copy that shard's segments from any operator to %s", err.Error(), historyURL)
-	}
-	return errors.Join(err, store.Close())
 }
 
 // buildStatement returns the signed bytes of a file whose signature is nil. They start with its format.

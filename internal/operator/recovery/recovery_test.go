@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"reflect"
@@ -47,11 +48,22 @@ func newReport(p *Participant, lastIndexes ...uint64) *Report {
 
 func approve(t testing.TB, p *Participant, reports ...*Report) *SignedPlan {
 	t.Helper()
-	approval, err := p.Approve(reports, 0)
+	approval, err := approveWithFirstSource(p, reports, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return approval
+}
+
+// approveWithFirstSource names the first report's node if Approve requires a source.
+func approveWithFirstSource(p *Participant, reports []*Report, banned cluster.OperatorSet, previous ...*SignedPlan) (*SignedPlan, error) {
+	approval, err := p.Approve(reports, banned, previous...)
+	if errors.Is(err, ErrSourceRequired) {
+		choosing := *p
+		choosing.Sources.Default = reports[0].getNodeID().String()
+		return choosing.Approve(reports, banned, previous...)
+	}
+	return approval, err
 }
 
 func TestPlansCoverOnlyShardsWithoutQuorum(t *testing.T) {

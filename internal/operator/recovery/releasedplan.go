@@ -5,15 +5,17 @@ import (
 	"encoding/json"
 )
 
-// releasedApprovalFormat is that of the approvals which an earlier release has stored. They count as earlier recoveries, and cannot be applied.
-const releasedApprovalFormat = "cuvane-recovery-approval-v3"
+// isReleasedFormat reports whether an earlier release has stored approvals in format. They count as earlier recoveries, and cannot be applied.
+func isReleasedFormat(format string) bool {
+	return format == "cuvane-recovery-approval-v3" || format == "cuvane-recovery-approval-v4"
+}
 
 // plainSignedPlan is SignedPlan without its methods.
 type plainSignedPlan SignedPlan
 
-// UnmarshalJSON keeps the text of an approval in releasedApprovalFormat, whose signature covers fields that SignedPlan lacks.
+// UnmarshalJSON keeps the text of an earlier release's approval, whose signature covers fields that SignedPlan lacks.
 func (a *SignedPlan) UnmarshalJSON(data []byte) error {
-	if err := json.Unmarshal(data, (*plainSignedPlan)(a)); err != nil || a.Format != releasedApprovalFormat {
+	if err := json.Unmarshal(data, (*plainSignedPlan)(a)); err != nil || !isReleasedFormat(a.Format) {
 		return err
 	}
 	var compact bytes.Buffer
@@ -31,5 +33,5 @@ func (a *SignedPlan) MarshalJSON() ([]byte, error) {
 }
 
 func isApprovalFormat(format string) bool {
-	return format == approvalFormat || format == releasedApprovalFormat
+	return format == approvalFormat || isReleasedFormat(format)
 }

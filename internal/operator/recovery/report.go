@@ -2,19 +2,15 @@ package recovery
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"math"
+	"regexp"
 	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
-	"github.com/cuvane/cuvane/internal/core/disk"
-	"github.com/cuvane/cuvane/internal/core/ledger/inspect"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/replica"
-	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 // A plan exceeds every reported term and recovery time, although only one operator has signed them. These limits keep a
@@ -25,6 +21,9 @@ const (
 	// maxPlausibleTerm allows for thousands of recoveries.
 	maxPlausibleTerm = 1 << 32
 )
+
+// quarantineNamePattern keeps a name from leaving data_dir, and from holding control characters.
+var quarantineNamePattern = regexp.MustCompile(`^set-aside-[^/=\p{C}]*$`)
 
 // Report describes the logs of one stopped node. Its operator signs it.
 type Report struct {
@@ -51,15 +50,17 @@ type Report struct {
 
 // Log is a replica.Survivor with its shard and its heads.
 type Log struct {
-	Shard         cluster.Shard `json:"shard"`
-	Replica       uint64        `json:"replica,string"`
-	IsMember      bool          `json:"voter"`
-	Term          uint64        `json:"term"`
-	BaseIndex     uint64        `json:"base_index"`
-	LastIndex     uint64        `json:"last_index"`
-	LastTerm      uint64        `json:"last_term"`
-	RecoveryIndex uint64        `json:"epoch"`
-	RecoveryTime  uint64        `json:"epoch_time,omitempty"`
+	Shard cluster.Shard `json:"shard"`
+	// Quarantine is the directory in data_dir of a quarantined copy, and empty for the store.
+	Quarantine    string `json:"quarantine,omitempty"`
+	Replica       uint64 `json:"replica,string"`
+	IsMember      bool   `json:"voter"`
+	Term          uint64 `json:"term"`
+	BaseIndex     uint64 `json:"base_index"`
+	LastIndex     uint64 `json:"last_index"`
+	LastTerm      uint64 `json:"last_term"`
+	RecoveryIndex uint64 `json:"epoch"`
+	RecoveryTime  uint64 `json:"epoch_time,omitempty"`
 	// IsRecoveryUnfinished is that of replica.Survivor.
 	IsRecoveryUnfinished bool `json:"recovery_unfinished,omitempty"`
 	// IsIncomplete is that of disk.LogState.
@@ -88,11 +89,9 @@ type Log struct {
 	NeedsAdmission bool `json:"needs_admission,omitempty"`
 	// Heads holds the last applied head, and then earlier ones spaced by headSpacingDivisor.
 	Heads []Head `json:"heads,omitempty"`
-	// Certified is the head up to which the replica may have released plain mask shares.
-	Certified Head `json:"certified"`
-	// Signed is the head at the result of ledger.FindLastSignedIndex.
-	Signed   Head           `json:"signed"`
-	Compared []ComparedHead `json:"compared,omitempty"`
+	// SignedIndex is the result of ledger.FindLastSignedIndex, or zero if that needs an unreadable segment.
+	SignedIndex uint64         `json:"signed_index,omitempty"`
+	Compared    []ComparedHead `json:"compared,omitempty"`
 	// OpenSeals holds the IDs of the seals up to CommitIndex whose signature is not recorded by then.
 	OpenSeals []api.Hash `json:"open_seals,omitempty"`
 	// Votes holds the replica's stored votes.
@@ -102,16 +101,14 @@ type Log struct {
 	ForkTime         uint64                  `json:"fork_time,omitempty"`
 	ForkSeals        []logformat.DroppedSeal `json:"fork_seals,omitempty"`
 	HasMoreForkSeals bool                    `json:"more_fork_seals,omitempty"`
+	// SourceHead, if set, is the head of the chosen source. ForkSeals then holds all seals since the fork from that log.
+	SourceHead *Head `json:"source_head,omitempty"`
 	// HasUnreadForkSeals says that others may be in a history segment that cannot be read.
 	HasUnreadForkSeals bool             `json:"unread_fork_seals,omitempty"`
 	Truncated          TruncatedEntries `json:"truncated,omitzero"`
 
-	// isRestored is that of the log's report.
+	// isRestored says that the log is quarantined, or that its report has IsRestored.
 	isRestored bool
-	// These are set by confirmRecoveries.
-	servedRecoveryTime   uint64
-	earlierRecoveryTimes []uint64
-	isRecoveryConfirmed  bool
 }
 
 func (r *Report) getNodeID() cluster.NodeID { return cluster.NewNodeID(r.Operator, r.Node) }
@@ -129,120 +126,47 @@ func (l *Log) convert() replica.Survivor {
 	}
 }
 
-// Inspect describes the logs in the node's data directory, and compares them with the heads in earlier, the reports of
-// a first run. It changes only a log with damaged entries, at which the node would fail when others replay it.
-func (p *Participant) Inspect(earlier []*Report) (report *Report, err error) {
-	paths, listErr := p.listStoredApprovals(appliedInfix)
-	applied, err := p.readOwnApprovals(paths...)
-	if err := cmp.Or(listErr, err); err != nil {
-		return nil, err
-	}
-	err = p.useStore(storage.OpenAndRepair, func(store Store) (err error) {
-		report, err = p.InspectStore(store, earlier, applied...)
-		return err
-	})
-	return report, err
-}
-
-// InspectStore is Inspect for an opened store. applied holds the approvals of earlier recoveries.
-func (p *Participant) InspectStore(store Store, earlier []*Report, applied ...*SignedPlan) (*Report, error) {
-	others, err := p.groupLogs(earlier)
-	if err != nil {
-		return nil, err
-	}
-	report := &Report{
-		header: p.newHeader(reportFormat), Operator: p.node.Operator(), Node: p.node.Number(), IsRestored: store.Trust() == disk.TrustRestored,
-		Time: uint64(p.now().UnixMilli()), AppliedPlans: listPreviousPlans(applied),
-	}
-	sealBudget := maxForkSealsPerReport
-	for _, shard := range store.ListShards() {
-		maxSealCount := min(max(sealBudget, 0), maxForkSealsPerLog)
-		if confirmRecoveries(others[shard], earlier, nil); mayDropLog(p.node, others[shard]) {
-			maxSealCount = math.MaxInt
-		}
-		described, err := p.inspectShard(store, shard, others[shard], maxSealCount)
-		// The other shards' recovery must not wait for this one, which then has no log here.
-		if errors.Is(err, disk.ErrCorrupt) {
-			p.logger.Warn("a damaged replica cannot be described", "shard", shard, "error", err)
-			described, err = Log{}, store.QuarantineDamagedShard(shard)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("shard %d: %w", shard, err)
-		}
-		sealBudget -= len(described.ForkSeals)
-		if described.IsMember = described.IsMember && !report.IsRestored; described.LastIndex > 0 || described.Term > 0 {
-			report.Logs = append(report.Logs, described)
-		}
-	}
-	if err := p.checkOwnKey(); err != nil { // A log may have shown a later epoch.
-		return nil, err
-	}
-	p.inspectSegments(store, report)
-	report.Successors, report.MissingKeyEpochs = p.listSuccessors(), p.listMissingKeyEpochs()
-	report.Signature = p.signStatement(report.buildStatement())
-	return report, nil
-}
-
-func (p *Participant) inspectShard(store Store, shard cluster.Shard, others []Log, maxSealCount int) (Log, error) {
-	log, stored, appliedIndex, err := openReplica(store, shard)
-	if err != nil {
-		return Log{}, err
-	}
-	described := Log{
-		Shard: shard, Replica: uint64(stored.ID), IsMember: stored.IsMember && stored.ID.Node() == p.node, Term: stored.Term,
-		BaseIndex: stored.BaseIndex, LastIndex: stored.LastIndex, LastTerm: stored.LastTerm,
-		IsRecoveryUnfinished: stored.IsRecoveryUnfinished, IsIncomplete: stored.IsIncomplete,
-	}
-	if store.Trust() == disk.TrustRestored || stored.ID.Node() != p.node {
-		described.Replica = uint64(stored.DeriveID(p.node, uint64(p.now().UnixMilli())))
-	}
-	if described.RecoveryIndex, described.RecoveryTime, err = replica.FindCommittedRecovery(p.getScope(shard), log, appliedIndex); err != nil {
-		return Log{}, err
-	}
-	voters, err := replica.ListStableVoters(p.getScope(shard), log, appliedIndex)
-	if err != nil {
-		return Log{}, err
-	}
-	for _, voter := range voters {
-		described.Voters = append(described.Voters, voter.String())
-	}
-	err = p.inspectHeads(store, &described, []byte(stored.HostState), others, maxSealCount)
-	return described, err
-}
-
-// openReplica returns a shard's log, its description, and the applied index of its stored state.
-func openReplica(store Store, shard cluster.Shard) (disk.Log, replica.Survivor, uint64, error) {
-	log, state, err := store.OpenShard(shard)
-	if err != nil {
-		return nil, replica.Survivor{}, 0, err
-	}
-	stored, inspectErr := replica.InspectLog(log)
-	appliedIndex, err := inspect.ReadAppliedIndex(state)
-	return log, stored, appliedIndex, cmp.Or(inspectErr, err)
-}
-
 // sortReports returns a copy of reports in the order of their nodes.
 func sortReports(reports []*Report) []*Report {
 	return slices.SortedFunc(slices.Values(reports), func(a, b *Report) int { return cmp.Compare(a.getNodeID(), b.getNodeID()) })
 }
 
-// groupLogs checks reports, adopts their key epochs, and returns each shard's logs in the order of their nodes.
-func (p *Participant) groupLogs(reports []*Report) (map[cluster.Shard][]Log, error) {
-	reports = sortReports(reports)
+// collectLogs returns each shard's logs in the order of their nodes, and the quarantined ones last.
+func collectLogs(reports []*Report) map[cluster.Shard][]Log {
 	logs := make(map[cluster.Shard][]Log)
-	for i, report := range reports {
-		if err := p.checkReport(report); err != nil {
-			return nil, fmt.Errorf("report of node %s: %w", report.getNodeID(), err)
-		}
-		if i > 0 && reports[i-1].getNodeID() == report.getNodeID() {
-			return nil, fmt.Errorf("node %s has two reports", report.getNodeID())
-		}
-		for _, log := range report.Logs {
-			log.isRestored = report.IsRestored
-			logs[log.Shard] = append(logs[log.Shard], log)
+	for _, isQuarantined := range []bool{false, true} {
+		for _, report := range sortReports(reports) {
+			for _, log := range report.Logs {
+				if log.isRestored = report.IsRestored || isQuarantined; isQuarantined == (log.Quarantine != "") {
+					logs[log.Shard] = append(logs[log.Shard], log)
+				}
+			}
 		}
 	}
-	return logs, p.checkOwnKey()
+	return logs
+}
+
+// groupLogs checks reports, adopts their key epochs, and returns the result of collectLogs.
+func (p *Participant) groupLogs(reports []*Report) (map[cluster.Shard][]Log, error) {
+	if err := p.CheckReports(reports); err != nil {
+		return nil, err
+	}
+	logs := collectLogs(reports)
+	return logs, cmp.Or(p.checkOwnKey(), p.Sources.check(logs))
+}
+
+// CheckReports returns an error if a report is malformed, or its operator has not signed it.
+func (p *Participant) CheckReports(reports []*Report) error {
+	reports = sortReports(reports)
+	for i, report := range reports {
+		if err := p.checkReport(report); err != nil {
+			return fmt.Errorf("report of node %s: %w", report.getNodeID(), err)
+		}
+		if i > 0 && reports[i-1].getNodeID() == report.getNodeID() {
+			return fmt.Errorf("node %s has two reports", report.getNodeID())
+		}
+	}
+	return nil
 }
 
 func (p *Participant) checkReport(report *Report) error {
@@ -267,6 +191,9 @@ func (p *Participant) checkReport(report *Report) error {
 	for _, log := range report.Logs {
 		if int(log.Shard) >= p.manifest.ShardCount || replica.ID(log.Replica).Node() != report.getNodeID() {
 			return fmt.Errorf("replica %v of shard %d does not belong to that node", replica.ID(log.Replica), log.Shard)
+		}
+		if log.Quarantine != "" && (!quarantineNamePattern.MatchString(log.Quarantine) || log.IsMember) {
+			return fmt.Errorf("quarantine of shard %d is %.80q: expected a name that matches %s, and no voter", log.Shard, log.Quarantine, quarantineNamePattern)
 		}
 		if err := checkDroppedSeals(log.Truncated.Requests); err != nil {
 			return fmt.Errorf("truncated.requests of shard %d: %w", log.Shard, err)

@@ -4,19 +4,20 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"reflect"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
-	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
-// The limits on Log.ForkSeals. They hold until the reports show that a plan can drop the log, because the kept side may
-// have run for months.
+// The limits on Log.ForkSeals. They hold until the operators have chosen a source, because the kept side may have run for months.
 const (
 	maxForkSealsPerLog    = 50_000
 	maxForkSealsPerReport = 250_000
+	unlimitedSealCount    = math.MaxInt
 )
 
 // Seals is what the reports show of a shard's seals. Its fields are those of a logformat.Recovery.
@@ -39,23 +40,6 @@ func (a *appliedLog) inspectForkSeals(described *Log, commonIndex uint64, maxCou
 	return err
 }
 
-// mayDropLog reports whether the plan for logs drops that of node, with any number of bans, and whether or not it takes their recoveries as confirmed.
-func mayDropLog(node cluster.NodeID, logs []Log) bool {
-	confirmed := slices.Clone(logs)
-	for i := range confirmed {
-		confirmed[i].isRecoveryConfirmed = true
-	}
-	var banned cluster.OperatorSet // planFork uses only its size.
-	for ; len(logs) > 0 && banned.Len() <= maxDishonestOperators; banned = banned.With(cluster.Operator(banned.Len() + 1)) {
-		for _, candidates := range [][]Log{logs, confirmed} {
-			if _, plan, err := planFork(candidates, banned); err == nil && !slices.Contains(plan.Kept, node.String()) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func checkDroppedSeals(seals []logformat.DroppedSeal) error {
 	for _, seal := range seals {
 		if err := cmp.Or(api.CheckID("business", seal.Business), api.CheckID("wallet", seal.Wallet), api.CheckID("request_id", seal.RequestID)); err != nil {
@@ -76,16 +60,16 @@ func (p *Plan) addSeals(source *Log, logs []Log, previous []PreviousPlan, hasUnk
 	dropped, missed := p.Fork.selectDroppedLogs(logs), source.selectMissedPlans(previous)
 	for _, log := range dropped {
 		//guard:reject I3 TestPlanNeedsEverySealOfADroppedLog
-		if log.HasMoreForkSeals {
+		if log.HasMoreForkSeals || !log.hasForkSealsBeyond(source) {
 			return fmt.Errorf("the plan of shard %d drops the log of node %s, whose report has only %d of its payments: "+
-				"run inspect again on that node, with all these reports as its arguments", log.Shard, log.getNode(), len(log.ForkSeals))
+				"run inspect again on that node, with all these reports as its arguments and the same --source", log.Shard, log.getName(), len(log.ForkSeals))
 		}
 	}
 	p.Seals.Committed = collectCommittedSeals(source, logs, missed)
 	p.Seals.Dropped = collectDroppedSeals(dropped, source.selectUnappliedPlans(previous))
 	//guard:effect I3 TestPlanConsumesTruncatedRequestsThatItsSourceLacks
 	p.Seals.Dropped = append(p.Seals.Dropped, collectTruncatedRequests(source, logs, dropped)...)
-	if slices.ContainsFunc(dropped, func(log Log) bool { return !log.listsEverySealBeyond(source) }) ||
+	if slices.ContainsFunc(dropped, func(log Log) bool { return log.HasUnreadForkSeals }) ||
 		p.Fork != nil && slices.ContainsFunc(logs, func(log Log) bool { return log.IsIncomplete }) {
 		p.HasUnlistedSeals = true
 	}
@@ -141,10 +125,13 @@ func collectDroppedSeals(dropped []Log, missed []PreviousPlan) (seals []logforma
 	return seals
 }
 
-// listsEverySealBeyond reports whether l.ForkSeals holds all seals of l that source lacks.
-func (l *Log) listsEverySealBeyond(source *Log) bool {
-	compared := l.findComparison(source.getHead())
-	return compared != nil && !compared.IsOnLog && !l.HasUnreadForkSeals
+// hasForkSealsBeyond reports whether l.ForkSeals starts no later than l's fork from source. Unless Inspect was told the source,
+// it lists no seals for a log that l only extends.
+func (l *Log) hasForkSealsBeyond(source *Log) bool {
+	if l.SourceHead != nil {
+		return reflect.DeepEqual(*l.SourceHead, source.getHead())
+	}
+	return !l.findComparison(source.getHead()).IsOnLog && !source.isAbandonedBy(l)
 }
 
 // hasOpenedAll reports whether the log that p recovered had each of the seals ids, and opened it at once.

@@ -32,7 +32,7 @@ func approveEdited(t *testing.T, p []*Participant, reports []*Report, banned clu
 	for _, report := range reports {
 		signReport(p[report.Operator-1], report)
 	}
-	approval, err := p[1].Approve(reports, banned, previous...)
+	approval, err := approveWithFirstSource(p[1], reports, banned, previous...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,8 +69,8 @@ func TestSealsAreHeldUnlessEveryOtherSealIsKnown(t *testing.T) {
 		reports := inspectFork(t, p)
 		reports[1].Logs[0].OpenSeals = openSeals
 		test.editReports(reports)
-		if plan := approveEdited(t, p, reports[test.firstOperator-1:test.lastOperator], test.banned).Plans[0]; plan.HoldsSeals != test.expected || !plan.MayLosePayments() {
-			t.Errorf("%s: HoldsSeals = %t and MayLosePayments = %t, expected %t and true", name, plan.HoldsSeals, plan.MayLosePayments(), test.expected)
+		if plan := approveEdited(t, p, reports[test.firstOperator-1:test.lastOperator], test.banned).Plans[0]; plan.HoldsSeals != test.expected || plan.Hash == (api.Hash{}) {
+			t.Errorf("%s: HoldsSeals = %t and Hash = %s, expected %t and that of a freeze", name, plan.HoldsSeals, plan.Hash, test.expected)
 		}
 	}
 }
@@ -113,14 +113,8 @@ func TestPlanNeedsEverySealOfADroppedLog(t *testing.T) {
 	approveEdited(t, p, reports, 0)
 	reports[4].Logs[0].HasMoreForkSeals = true
 	signReport(p[4], reports[4])
-	if _, err := p[0].Approve(reports, 0); !strings.Contains(fmt.Sprint(err), "drops the log of node 5.1") {
+	if _, err := approveWithFirstSource(p[0], reports, 0); !strings.Contains(fmt.Sprint(err), "drops the log of node 5.1") {
 		t.Errorf("Approve = %v, expected an error that names the node", err)
-	}
-	logs, err := p[0].groupLogs(reports)
-	for i, expected := range []bool{false, false, false, true, true} {
-		if actual := mayDropLog(p[i].node, logs[0]); err != nil || actual != expected {
-			t.Errorf("mayDropLog(%s) = %t with error %v, expected %t", p[i].node, actual, err, expected)
-		}
 	}
 }
 
@@ -172,9 +166,15 @@ func TestApproveRejectsAnInvalidSeal(t *testing.T) {
 }
 
 func TestApprovalOfAnEarlierReleaseCountsOnlyAsHistory(t *testing.T) {
+	for _, format := range []string{"cuvane-recovery-approval-v3", "cuvane-recovery-approval-v4"} {
+		t.Run(format, func(t *testing.T) { checkReleasedApproval(t, format) })
+	}
+}
+
+func checkReleasedApproval(t *testing.T, format string) {
 	p := newParticipantsWithDirectories(t)
 	statement := fmt.Sprintf(`{"format":%q,"cluster_id":"%s","operator":1,"plans":[{"shard":0,"term":7,"time":5,"loss_time":3,"refusal_time":4}],"signature":null}`,
-		releasedApprovalFormat, api.Hash(p[0].clusterID))
+		format, api.Hash(p[0].clusterID))
 	text := strings.Replace(statement, "null", `"`+base64.StdEncoding.EncodeToString(p[0].signStatement([]byte(statement)))+`"`, 1)
 	var released, edited SignedPlan
 	if json.Unmarshal([]byte(text), &released) != nil || json.Unmarshal([]byte(strings.Replace(text, `"refusal_time":4`, `"refusal_time":9`, 1)), &edited) != nil {
@@ -187,7 +187,7 @@ func TestApprovalOfAnEarlierReleaseCountsOnlyAsHistory(t *testing.T) {
 	if plan := writeApproval(t, p[1], reports, &released).Plans[0]; !plan.HasMissedRecovery || plan.LossTime != 3 {
 		t.Errorf("plan = %+v, expected HasMissedRecovery and LossTime 3", plan)
 	}
-	if report, err := p[1].Inspect(nil); err != nil || len(report.AppliedPlans) != 1 {
+	if report, err := p[1].Inspect(nil, ""); err != nil || len(report.AppliedPlans) != 1 {
 		t.Errorf("report = %+v with error %v, expected the stored copy's plan", report, err)
 	}
 	if _, err := p[1].Apply([]*SignedPlan{&released}); !strings.Contains(fmt.Sprint(err), "an earlier release") {

@@ -21,9 +21,17 @@ func (p *Participant) inspectSegments(store Store, report *Report) {
 		if hasSegments {
 			report.SegmentShards = append(report.SegmentShards, shard)
 		}
-		if index := slices.IndexFunc(report.Logs, func(log Log) bool { return log.Shard == shard }); index >= 0 {
+		if index := slices.IndexFunc(report.Logs, func(log Log) bool { return log.Shard == shard && log.Quarantine == "" }); index >= 0 {
 			report.Logs[index].MissingSegmentCount = missingCount
 		}
+	}
+}
+
+// inspectLogSegments is inspectSegments for the log of a quarantined copy.
+func (p *Participant) inspectLogSegments(store Store, described *Log) {
+	var err error
+	if _, described.MissingSegmentCount, err = store.InspectSegments(described.Shard); err != nil {
+		p.logger.Warn("the report does not describe the history segments", "copy", described.getName(), "error", err)
 	}
 }
 
@@ -43,7 +51,7 @@ func ListSegmentGaps(reports []*Report, approval *SignedPlan) (gaps []SegmentGap
 		for _, report := range reports {
 			isHolder := slices.Contains(report.SegmentShards, plan.Shard)
 			for _, log := range report.Logs {
-				if log.Shard == plan.Shard && log.Replica == plan.Source {
+				if log.Shard == plan.Shard && log.getName() == plan.GetSourceName() {
 					gap.MissingCount = log.MissingSegmentCount
 				} else if log.Shard == plan.Shard && log.MissingSegmentCount == 0 && plan.canSupplyCopy(log) {
 					isHolder = true

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -17,13 +18,29 @@ type TruncatedEntries struct {
 	Requests []logformat.DroppedSeal `json:"requests"`
 }
 
-func (a *appliedLog) inspectTruncatedEntries(store Store, described *Log) error {
+// inspectTruncatedEntries adds the later entries of successor, which may be nil. That is the log with which a node has continued
+// after it had quarantined the described one.
+func (a *appliedLog) inspectTruncatedEntries(store Store, described *Log, successor disk.Log) error {
 	lister, truncated := a.NewDroppedRequestLister(), &described.Truncated
-	err := store.VisitTruncatedEntries(described.Shard, func(entry disk.Entry) {
+	addEntry := func(entry disk.Entry) {
 		truncated.LastIndex, truncated.LastTerm = entry.Index, entry.Term
 		lister.AddEntry(replica.GetPayload(entry))
-	})
-	truncated.Requests = lister.Requests
+		truncated.Requests = lister.Requests
+	}
+	if err := store.VisitTruncatedEntries(described.Shard, addEntry); err != nil || successor == nil {
+		return err
+	}
+	stored, err := successor.Load()
+	if stored.BaseIndex > max(described.LastIndex, truncated.LastIndex) { // It continues a later copy.
+		return err
+	}
+	for index := max(described.LastIndex, truncated.LastIndex) + 1; index <= stored.LastIndex; index++ {
+		if entries, err := successor.TryEntries(index, index+1, 0); err == nil {
+			addEntry(entries[0])
+		} else if !errors.Is(err, disk.ErrCorrupt) {
+			return err
+		}
+	}
 	return err
 }
 
@@ -32,7 +49,7 @@ func collectTruncatedRequests(source *Log, logs, dropped []Log) (requests []logf
 	isListed := make(map[logformat.DroppedSeal]bool)
 	for _, log := range logs {
 		isAhead := cmp.Or(cmp.Compare(log.Truncated.LastTerm, source.LastTerm), cmp.Compare(log.Truncated.LastIndex, source.LastIndex)) > 0
-		if !isAhead && !slices.ContainsFunc(dropped, func(other Log) bool { return other.Replica == log.Replica }) {
+		if !isAhead && !slices.ContainsFunc(dropped, func(other Log) bool { return other.getName() == log.getName() }) {
 			continue
 		}
 		for _, request := range log.Truncated.Requests {

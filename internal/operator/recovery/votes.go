@@ -55,8 +55,7 @@ type voteSelection struct {
 	byMember map[member]memberVotes
 	rounds   map[logformat.RoundID]bool
 	// size is at least the number of bytes that votes take in the command.
-	size       int
-	hasOmitted bool
+	size int
 }
 
 type memberVotes struct {
@@ -76,9 +75,8 @@ func (s *voteSelection) add(vote Vote, reporters cluster.OperatorSet) {
 	if !s.rounds[round] {
 		size += len(round.Append(nil)) + 1
 	}
-	//guard:reject I3 TestPlanFreezesIfItOmitsAVote
+	//guard:reject I3 TestInventedVotesDisplaceNoOther
 	if known.operators&reporters != 0 || len(known.sums) == logformat.MaxSumCount || size > logformat.MaxDroppedSealsSize {
-		s.hasOmitted = true
 		return
 	}
 	s.byMember[vote.member] = memberVotes{append(known.sums, sum), known.operators | reporters}
@@ -105,11 +103,7 @@ func (p *Plan) addVotes(logs []Log, earlier []PreviousPlan) {
 			selection.add(vote, 0)
 		}
 	}
-	// Without a freeze, a payment whose vote is missing would be signed again.
-	if p.Seals.Votes = selection.votes; selection.hasOmitted && p.Fork != nil {
-		//guard:effect I3 TestPlanFreezesIfItOmitsAVote
-		p.Fork.MayLosePayments = true
-	}
+	p.Seals.Votes = selection.votes
 }
 
 // groupVotes returns votes as a logformat.Recovery has them, and their size in it.

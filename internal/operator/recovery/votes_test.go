@@ -69,7 +69,7 @@ func TestReportHasTheStoredVotes(t *testing.T) {
 }
 
 func TestPlanHasTheVotesOfAllReports(t *testing.T) {
-	for name, inspect := range map[string]func(*testing.T, []*Participant) []*Report{"with a freeze": inspectFork, "without a freeze": inspectForkWithoutLoss} {
+	for name, inspect := range map[string]func(*testing.T, []*Participant) []*Report{"two dropped logs": inspectFork, "one dropped log": inspectForkWithoutLoss} {
 		p := newParticipants()
 		reports, valid, invented, other, later := inspect(t, p), newVote(1, 0, 1), newVote(1, 0, 2), newVote(1, 63, 3), newVote(2, 0, 4)
 		reports[1].Logs[0].Votes, reports[2].Logs[0].Votes, reports[4].Logs[0].Votes = []Vote{invented, later}, []Vote{valid}, []Vote{valid, other}
@@ -80,13 +80,10 @@ func TestPlanHasTheVotesOfAllReports(t *testing.T) {
 		if actual := decodeRecovery(t, p, reports).Votes; !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: the command has votes %+v, expected %+v", name, actual, expected)
 		}
-		if mayLose := approve(t, p[0], reports...).Plans[0].MayLosePayments(); mayLose != (name == "with a freeze") {
-			t.Errorf("%s: MayLosePayments = %t", name, mayLose)
-		}
 	}
 }
 
-func TestPlanFreezesIfItOmitsAVote(t *testing.T) {
+func TestInventedVotesDisplaceNoOther(t *testing.T) {
 	var flood []Vote
 	for index := range uint64(30_000) {
 		flood = append(flood, Vote{member{Index: 2 + index}, make([]byte, logformat.MaxRSize), api.Hash{}})
@@ -97,8 +94,8 @@ func TestPlanFreezesIfItOmitsAVote(t *testing.T) {
 		reports := inspectForkWithoutLoss(t, p)
 		reports[0].Logs[0].Votes, reports[4].Logs[0].Votes = invented, []Vote{newVote(1, 1, 1), newVote(1, 2, 1), valid}
 		plan := approveEdited(t, p, reports, 0).Plans[0]
-		if hasValid := slices.ContainsFunc(plan.Seals.Votes, func(v Vote) bool { return reflect.DeepEqual(v, valid) }); !hasValid || !plan.MayLosePayments() {
-			t.Errorf("%s: the plan has the valid vote: %t, and freezes: %t, expected both", name, hasValid, plan.MayLosePayments())
+		if hasValid := slices.ContainsFunc(plan.Seals.Votes, func(v Vote) bool { return reflect.DeepEqual(v, valid) }); !hasValid {
+			t.Errorf("%s: the plan lacks the valid vote", name)
 		}
 		if _, size := groupVotes(plan.Seals.Votes); size > logformat.MaxDroppedSealsSize {
 			t.Errorf("%s: the votes have %d bytes, expected at most %d", name, size, logformat.MaxDroppedSealsSize)
@@ -108,8 +105,8 @@ func TestPlanFreezesIfItOmitsAVote(t *testing.T) {
 	for sum := range byte(logformat.MaxSumCount + 1) {
 		earlier.Seals.Votes = append(earlier.Seals.Votes, newVote(1, 0, sum))
 	}
-	if plan.addVotes(nil, []PreviousPlan{earlier}); len(plan.Seals.Votes) != logformat.MaxSumCount || !plan.MayLosePayments() {
-		t.Errorf("of six sums the plan has %d, and MayLosePayments = %t: expected five and true", len(plan.Seals.Votes), plan.MayLosePayments())
+	if plan.addVotes(nil, []PreviousPlan{earlier}); len(plan.Seals.Votes) != logformat.MaxSumCount {
+		t.Errorf("of six sums the plan has %d, expected five", len(plan.Seals.Votes))
 	}
 }
 

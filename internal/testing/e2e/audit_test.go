@@ -113,6 +113,7 @@ func TestAuditReplayNamesADiscardedStartAndChecksTheOtherShards(t *testing.T) {
 	f.check(f.Stop(1))
 	f.damageLogEntry(1, "order-1")
 	f.runRecoveryStep(0, "discarding the damaged start", "inspect", 1, "--output", f.getPath("report.json"))
+	f.repairStore(1)
 	directory, configFile := f.getPath("archive"), f.nodes[0].ConfigFile
 	settings := fmt.Appendf(nil, "archive_dir = %q\nlog_retention = \"1s\"\n", directory)
 	f.check(os.WriteFile(configFile, append(settings, must(os.ReadFile(configFile))...), 0o600))

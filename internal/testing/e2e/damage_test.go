@@ -15,7 +15,9 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage"
 )
 
 func findLargestFile(pattern string) string {
@@ -192,6 +194,13 @@ func TestScrubberReportsDamageUntilItIsRepaired(t *testing.T) {
 	f.checkWithOnly(1, 2, 3)
 }
 
+// repairStore does to a stopped node's store what an interrupted apply can, or an earlier release's inspect.
+func (f *fixture) repairStore(index int) {
+	settings := must(config.Load(f.nodes[index-1].ConfigFile))
+	options := storage.Options{DataDir: settings.DataDir, AnchorFile: settings.AnchorFile, Mode: storage.OpenAndRepair}
+	f.check(must(node.OpenClusterStore(must(config.LoadManifest(f.Description().ManifestFile)), settings.GetHistoryURL(), options)).Close())
+}
+
 func TestNodeWithIncompleteLogsStartsOnlyAfterDiscardingThem(t *testing.T) {
 	f := startFixture(t, devcluster.Options{})
 	f.payMany(20)
@@ -199,7 +208,8 @@ func TestNodeWithIncompleteLogsStartsOnlyAfterDiscardingThem(t *testing.T) {
 	f.check(f.Stop(5))
 	f.damageLogEntry(5, "order-15")
 	f.damageState(5, 3, "MANIFEST-*")
-	f.runRecoveryStep(0, "it is no voter", "inspect", 5, "--output", f.getPath("report-5.json"))
+	f.runRecoveryStep(0, "is no voter", "inspect", 5, "--output", f.getPath("report-5.json"))
+	f.repairStore(5)
 	f.runCommand(1, "of shards [3]", "node", "--config", f.nodes[4].ConfigFile)
 
 	discarding := exec.CommandContext(t.Context(), f.binary, "node", "--config", f.nodes[4].ConfigFile, "--discard-incomplete")
@@ -216,10 +226,19 @@ func TestRecoveryReplaysTheArchivesOfADamagedSurvivor(t *testing.T) {
 	f.waitUntilArchived()
 	f.check(f.Stop(5))
 	f.damageState(5, 3, "*.blob")
-	f.runRecoveryStep(0, "with 4 logs", "inspect", 5, "--output", f.getPath("report-5.json"))
+	for index := 1; index <= 4; index++ {
+		f.wipeNode(index)
+		f.check(os.Remove(f.nodes[index-1].AnchorFile))
+	}
+	approvals := f.approveRecovery("continue from the log of node 5.1", 5)
+	f.runRecoveryStep(0, "4 continue their shard", "apply", 5, approvals...)
 	f.runVerify(5, 0, "No damage")
-	f.startNodes(5)
-	f.checkWithOnly(3, 4, 5)
+	for index := 1; index <= 4; index++ {
+		f.runRecoveryStep(0, "4 will rejoin", "apply", index, append([]string{"--copy-from", f.nodes[4].DataDir}, approvals...)...)
+	}
+	f.startNodes(1, 2, 3, 4, 5)
+	f.reconcileBusinesses()
+	f.liftFreezes()
 }
 
 // Only two operators have a usable state of shard 3, and no archive is left.

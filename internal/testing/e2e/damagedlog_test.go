@@ -98,7 +98,7 @@ func TestRecoveryCombinesTwoDamagedLogs(t *testing.T) {
 		f.wipeNode(index)
 		f.check(os.Remove(f.nodes[index-1].AnchorFile))
 	}
-	f.check(os.CopyFS(filepath.Join(f.nodes[4].DataDir, "archive"), os.DirFS(filepath.Join(f.nodes[3].DataDir, "archive"))))
+	f.check(os.CopyFS(filepath.Join(f.nodes[4].DataDir, "archive"), os.DirFS(f.getPath("first-report-4.json.archive"))))
 	approvals := f.approveRecovery("continue from the log of node 5.1", 4, 5)
 	for index := 1; index <= 4; index++ {
 		f.runRecoveryStep(0, "", "apply", index, append([]string{"--copy-from", f.nodes[4].DataDir}, approvals...)...)

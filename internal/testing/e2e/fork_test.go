@@ -83,7 +83,7 @@ func (f *fixture) forkShards(dishonest, firstSide, secondSide []int, useFirstSid
 }
 
 // approveForkRecovery follows the operator guide up to the approvals, and returns their files.
-func (f *fixture) approveForkRecovery(expectedText string) (approvals []string) {
+func (f *fixture) approveForkRecovery(source, expectedText string) (approvals []string) {
 	f.Helper()
 	var heads, reports []string
 	for index := 2; index <= 5; index++ {
@@ -96,9 +96,10 @@ func (f *fixture) approveForkRecovery(expectedText string) (approvals []string) 
 		f.runRecoveryStep(0, "with 4 logs", "inspect", index, append([]string{"--output", reports[index-2]}, heads...)...)
 	}
 	f.runRecoveryStep(1, "leave out the report of node 3.1", "approve", 2, append([]string{"--ban", "3", "--output", f.getPath("unused.json")}, reports...)...)
+	f.runRecoveryStep(1, "must name the copy", "approve", 2, append([]string{"--ban", "1", "--output", f.getPath("unused.json")}, reports...)...)
 	for index := 2; index <= 4; index++ {
 		approvals = append(approvals, f.getPath(fmt.Sprintf("approval-%d.json", index)))
-		f.runRecoveryStep(0, expectedText, "approve", index, append([]string{"--ban", "1", "--output", approvals[index-2]}, reports...)...)
+		f.runRecoveryStep(0, expectedText, "approve", index, append([]string{"--ban", "1", "--source", source, "--output", approvals[index-2]}, reports...)...)
 	}
 	return approvals
 }
@@ -116,7 +117,7 @@ func TestRecoveryOfAForkThatSignedOnBothSides(t *testing.T) {
 				}
 			}, func() { f.payMany(10 * shardCount) })
 
-			approvals := f.approveForkRecovery("Nodes [4.1 5.1] keep their replicas.\n  A dropped side may have signed payments")
+			approvals := f.approveForkRecovery("4.1", "includes the copies [4.1 5.1]")
 			for _, index := range []int{2, 3} {
 				arguments := approvals
 				if copied := f.getPath(fmt.Sprint("copy-", index)); isArchived {
@@ -160,11 +161,22 @@ func TestRecoveryOfAForkThatSignedOnOneSide(t *testing.T) {
 		}
 	})
 	stoppedAt := time.Now()
-	approvals := f.approveForkRecovery("Nodes [2.1 3.1 4.1] keep their replicas.\n  No dropped side can have signed")
+	approvals := f.approveForkRecovery("3.1", "includes the copies [2.1 3.1 4.1]")
 	for index := 2; index <= 5; index++ {
 		f.runRecoveryStep(0, "were set aside", "apply", index, approvals...)
 	}
 	f.startNodes(2, 3, 4, 5)
+	f.reconcileBusinesses()
+	for _, business := range f.businesses {
+		f.runAdminCommand(business, "", "unfreeze", "--all", "--yes")
+	}
+	// A leader of the second log may have appended its last entries to the first. Those payments were open at the freeze.
+	for number := range 10 * shardCount {
+		if payment, err := f.wallets[number%shardCount].GetPayment(f.Context(), fmt.Sprint("pending-", number), 0); err == nil && payment.HasUnknownOutcome() {
+			payment.Day = time.Now().UTC().Format(time.DateOnly)
+			f.unknown[number%shardCount].Store(payment.RequestID, payment)
+		}
+	}
 	f.checkWithOnly(3, 4, 5)
 	const droppedCursor = 1_000_000
 	_, _, err := f.admin.GetEvents(f.Context(), f.businesses[0], droppedCursor, 0)

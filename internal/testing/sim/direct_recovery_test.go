@@ -80,16 +80,17 @@ func TestRecoveryReturnsAListedSignatureWithoutARecord(t *testing.T) {
 }
 
 // Flaw 28. One node has another log, and the round stays undecided on both sides.
-func TestRecoveryWithoutAFreezeKeepsAnUnrecordedSignature(t *testing.T) {
+func TestRecoveryOfAForkKeepsAnUnrecordedSignature(t *testing.T) {
 	runDirect(t, func(d *directScript) {
 		p, signature := d.returnUnrecordedSignature()
 		d.monitor.references = nil
 		r := &repeatedRecoveryRun{scenario: d.scenario, dataDirectory: t.TempDir()}
 		r.forkWithoutDecision()
 		plan, _ := r.applyPlan()
-		d.require(plan.Fork != nil && !plan.MayLosePayments(), "plan = %+v, expected a fork without a freeze", plan)
+		d.require(plan.Fork != nil, "plan = %+v, expected a fork", plan)
 		r.startInOrder(r.nodes...)
-		r.waitUntil(2*recoveryTimeout, "all operators are caught-up voters", func() bool { return r.listCaughtUp(cluster.AllOperators) == cluster.AllOperators })
+		r.waitForRecovery(cluster.AllOperators)
+		r.reconcileAndUnfreeze(p.describeAsLost(signature))
 		answer := r.submitAndWait(p).Payment
 		d.require(answer != nil && bytes.Equal(answer.Signature, signature), "second signature: the retry has answer %+v, expected signature %x", answer, signature)
 		r.requireSignedTotal(paymentAmount)

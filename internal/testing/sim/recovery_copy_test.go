@@ -20,7 +20,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/replica"
 	realnode "github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/operator/recovery"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 // The only survivor's log starts at a checkpoint, so the others must import its state.
@@ -262,20 +261,35 @@ func TestBackupFromBeforeThePlansTermCannotClaimItsFreeze(t *testing.T) {
 	})
 }
 
+func (s *scenario) forgePayee(forged disk.State, batch disk.Batch, _ recovery.Plan) {
+	payee, forgedPayee := s.wallet.payees[0], s.drawAddress(api.ChainSolana)
+	mustSucceed(forged.Scan([]byte("P"), []byte("Q"), false, func(key, value []byte) bool {
+		batch.Set(key, bytes.ReplaceAll(value, payee.Bytes[:], forgedPayee.Bytes[:]))
+		return true
+	}))
+}
+
 func TestCopyThatPassesAsABackupHasNoForgedPolicy(t *testing.T) {
-	var violation error
 	runScript(t, func(s *scenario) {
-		payee, forgedPayee := s.wallet.payees[0], s.drawAddress(api.ChainSolana)
-		if s.applyToRelabeledCopy(func(forged disk.State, batch disk.Batch, _ recovery.Plan) {
-			mustSucceed(forged.Scan([]byte("P"), []byte("Q"), false, func(key, value []byte) bool {
-				batch.Set(key, bytes.ReplaceAll(value, payee.Bytes[:], forgedPayee.Bytes[:]))
-				return true
-			}))
-		}) == nil && len(s.nodes[0].storage.ListShards()) > 0 {
-			violation = errors.New("the node keeps a state with a forged payee")
-		}
+		err := s.applyToRelabeledCopy(s.forgePayee)
+		s.require(strings.Contains(fmt.Sprint(err), "its policy does not follow"), "ApplyToStore = %v, expected an error about the policy", err)
 	})
-	knownbug.ExpectFailure(t, violation)
+}
+
+func TestSourceFromABackupHasNoForgedPolicy(t *testing.T) {
+	runScript(t, func(s *scenario) {
+		source := s.nodes[4]
+		s.rebuildNode(source)
+		s.killAll()
+		wipeNodes(s.nodes[:4]...)
+		stored := source.storage.disks[0].State()
+		batch := stored.NewBatch()
+		s.forgePayee(stored, batch, recovery.Plan{})
+		mustSucceed(batch.Commit())
+		source.storage.trust = disk.TrustRestored
+		_, err := source.newParticipant().ApplyToStore(stoppedStore{source.storage}, nil, s.approvePlans(s.inspectNodes(nil)))
+		s.require(strings.Contains(fmt.Sprint(err), "its policy does not follow"), "ApplyToStore = %v, expected an error about the policy", err)
+	})
 }
 
 // The other nodes replay the source's log from index 1, and get no copy.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -347,21 +348,10 @@ func TestApproveDropsNoRecoveredLogThatOnlyTwoOperatorsKnow(t *testing.T) {
 		first := r.restoreAbandonedLogs(disk.TrustUnproven)
 		reports := s.inspectNodes(s.inspectNodes(nil))
 		_, err := s.nodes[2].newParticipant().Approve(reports, 0)
-		s.require(strings.Contains(fmt.Sprint(err), "--previous"), "Approve = %v, expected a request for the approval", err)
+		s.require(errors.Is(err, recovery.ErrSourceRequired), "Approve = %v, expected a request for the source", err)
 		second := s.approvePlans(reports, r.appliedApprovals...)[0].Plans[0]
 		s.require(second.Origin.RecoveryTime == first.Time, "the plan continues the log of node %v, which lacks the first recovery", second.GetSourceNode())
 	})
-}
-
-// quarantineRecorder counts the replicas that are quarantined as obsolete.
-type quarantineRecorder struct {
-	stoppedStore
-	droppedCount *int
-}
-
-func (q quarantineRecorder) QuarantineShard(id cluster.Shard) error {
-	*q.droppedCount++
-	return q.stoppedStore.QuarantineShard(id)
 }
 
 func TestApplyKeepsAReplacedReplicaForALaterRecovery(t *testing.T) {
@@ -373,8 +363,7 @@ func TestApplyKeepsAReplacedReplicaForALaterRecovery(t *testing.T) {
 		s.killAll()
 		wipeNodes(s.nodes[:4]...)
 		lagging.storage.disks, lagging.storage.trust, s.monitor.references = image, disk.TrustRestored, nil
-		store := quarantineRecorder{stoppedStore{lagging.storage}, new(int)}
-		result := must(lagging.newParticipant().ApplyToStore(store, stoppedStore{source.storage}, s.approvePlans(s.inspectNodes(nil))))
-		s.require(result.QuarantinedCount == 1 && *store.droppedCount == 0, "the result is %+v with %d obsolete replicas, expected one that inspect can restore", result, *store.droppedCount)
+		result := must(lagging.newParticipant().ApplyToStore(stoppedStore{lagging.storage}, stoppedStore{source.storage}, s.approvePlans(s.inspectNodes(nil))))
+		s.require(result.QuarantinedCount == 1, "the result is %+v, expected one quarantined replica", result)
 	})
 }

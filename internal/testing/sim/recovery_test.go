@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"reflect"
@@ -42,8 +43,6 @@ func (s stoppedStore) OpenShard(id cluster.Shard) (disk.Log, disk.State, error) 
 
 // VisitTruncatedEntries finds none, because a simulated disk keeps nothing after its damage.
 func (stoppedStore) VisitTruncatedEntries(cluster.Shard, func(disk.Entry)) error { return nil }
-
-func (s stoppedStore) QuarantineDamagedShard(id cluster.Shard) error { return s.QuarantineShard(id) }
 
 func (s stoppedStore) InspectSegments(id cluster.Shard) (hasSegments bool, missingCount int, err error) {
 	service := s.openSegments(&s.segments)
@@ -112,9 +111,35 @@ func (w *world) inspectNodes(earlier []*recovery.Report, applied ...*recovery.Si
 	return reports
 }
 
+// chooseSources names a copy of each shard as the guide advises after a fork: on the latest recovery that has finished, with the
+// latest signature, and lacking the fewest other copies.
+func chooseSources(reports []*recovery.Report) recovery.Sources {
+	getRank := func(copied recovery.Copy) []int64 {
+		finishedTime := int64(copied.RecoveryTime)
+		if copied.IsUnfinished {
+			finishedTime = 0
+		}
+		return []int64{finishedTime, int64(copied.RecoveryTime), int64(copied.SignedIndex), -int64(len(copied.Lacks)), int64(copied.Head.Index)}
+	}
+	sources, best := recovery.Sources{ByShard: map[cluster.Shard]string{}}, map[cluster.Shard][]int64{}
+	for _, copied := range recovery.ListCopies(reports) {
+		if !copied.HasRejectedSwitch && slices.Compare(getRank(copied), best[copied.Shard]) > 0 {
+			sources.ByShard[copied.Shard], best[copied.Shard] = copied.Name, getRank(copied)
+		}
+	}
+	return sources
+}
+
+// approvePlans names sources only if Approve requires them.
 func (w *world) approvePlans(reports []*recovery.Report, previous ...*recovery.SignedPlan) (approvals []*recovery.SignedPlan) {
 	for _, n := range w.nodes[:cluster.Threshold] {
-		approvals = append(approvals, must(n.newParticipant().Approve(reports, 0, previous...)))
+		participant := n.newParticipant()
+		approval, err := participant.Approve(reports, 0, previous...)
+		if errors.Is(err, recovery.ErrSourceRequired) {
+			participant.Sources = chooseSources(reports)
+			approval, err = participant.Approve(reports, 0, previous...)
+		}
+		approvals = append(approvals, must(approval, err))
 	}
 	return approvals
 }

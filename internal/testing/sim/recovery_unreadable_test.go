@@ -34,8 +34,8 @@ func TestInspectionNeedsNoSegment(t *testing.T) {
 		}
 		reports := s.inspectNodes(s.inspectNodes(nil))
 		described := reports[4].Logs[0]
-		s.require(len(described.Heads) < len(complete.Heads) && described.Signed.Index == described.CommitIndex && described.Certified.Index >= complete.Certified.Index,
-			"the report without segments is %+v, expected fewer heads and no lower bounds than %+v", described, complete)
+		s.require(len(described.Heads) < len(complete.Heads) && described.CommitIndex == complete.CommitIndex,
+			"the report without segments is %+v, expected fewer heads and the commit index of %+v", described, complete)
 		s.recoverFromReports(reports)
 		s.startInOrder(s.nodes...)
 		s.waitForRecovery(cluster.AllOperators)
