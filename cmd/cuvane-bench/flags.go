@@ -120,6 +120,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.StringVar(&options.ParentDirectory, "dir", "", "create the local cluster under `DIR` instead of the temporary directory")
 	flags.BoolVar(&options.KeepFiles, "keep", false, "keep the local cluster's logs and data after a successful run too")
 	flags.StringVar(&options.NodeBinary, "node-binary", "", "create and run the local cluster with the cuvane executable `FILE` of another build")
+	flags.BoolVar(&options.UsesDigitVOLE, "digit-vole", false, "set digit_vole on every node of the local cluster")
 	flags.IntVar(&options.CoresPerNode, "node-cores", 0, "give each node `N` of this process's cores for itself; the generator keeps the rest")
 	flags.Float64Var(&options.Saturation.Rate, "saturation", 0, "the saturation `RATE` of an earlier run, instead of measuring it")
 	flags.Float64Var(&options.Saturation.QuorumRate, "quorum-saturation", 0, "the same `RATE` with two operators down")
@@ -128,7 +129,7 @@ func (f *runFlags) register(command *cobra.Command) {
 	flags.IntVar(&options.ClientCount, "clients", 1, "number of clients with their own connections, up to one for each business")
 	flags.IntVar(&options.MaxConnections, "connections", 4096, "most HTTP/1.1 connections from each client to each node")
 	flags.DurationVar(&options.HedgeDelay, "hedge-delay", 400*time.Millisecond, "wait for one node before also asking another")
-	for _, localFlag := range []string{"shards", "dir", "keep", "node-binary", "node-cores"} {
+	for _, localFlag := range []string{"shards", "dir", "keep", "node-binary", "node-cores", "digit-vole"} {
 		command.MarkFlagsMutuallyExclusive("cluster", localFlag)
 	}
 }

@@ -190,6 +190,7 @@ func (n *Node) buildCore(options Options) (err error) {
 	tuning.HistoryCacheSize, tuning.MinDirectRoundTrip = n.settings.GetHistoryCacheBytes(), n.settings.GetMinDirectRoundTrip()
 	tuning.MaxCorrelationPoolBytes, tuning.CorrelationPoolCover = n.settings.GetCorrelationPoolBytes(), n.settings.GetCorrelationPoolCover()
 	tuning.CertificateInterval = n.settings.GetCertificateInterval()
+	tuning.AllowsDigitVOLE = n.settings.DigitVOLE
 	n.poolFiles = newPoolFiles(n.settings)
 	if options.Now == nil {
 		options.Now = time.Now

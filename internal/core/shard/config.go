@@ -93,9 +93,10 @@ type Tuning struct {
 	// CacheSize is the number of bytes that the ledgers of all shards may cache.
 	CacheSize int
 	// MaxCorrelationPoolBytes bounds the memory of the pool of ECDSA correlations, and CorrelationPoolCover is
-	// supply.Settings.TargetCover. Nodes may differ in them.
+	// supply.Settings.TargetCover. AllowsDigitVOLE is the field of that name. Nodes may differ in them.
 	MaxCorrelationPoolBytes int
 	CorrelationPoolCover    time.Duration
+	AllowsDigitVOLE         bool
 	History                 history.Limits
 	// HistoryCacheSize is history.Config.CacheSize. Nodes may differ in it too.
 	HistoryCacheSize int

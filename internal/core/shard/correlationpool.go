@@ -95,7 +95,7 @@ func (s *Set) listLowCorrelationPools() (scarce []peerproto.LowCorrelationPool) 
 func (s *Set) getCorrelationPoolSettings() supply.Settings {
 	return supply.Settings{
 		MaxCorrelationPoolBytes: s.config.Tuning.MaxCorrelationPoolBytes, TargetCover: s.config.Tuning.CorrelationPoolCover,
-		Disk: s.config.CorrelationDisk, GetSpareFraction: s.SpareCapacity.GetFraction,
+		Disk: s.config.CorrelationDisk, GetSpareFraction: s.SpareCapacity.GetFraction, AllowsDigitVOLE: s.config.Tuning.AllowsDigitVOLE,
 	}
 }
 

@@ -8,7 +8,12 @@ import (
 
 // BenchmarkSignature measures the three signers together, with the precomputation that they consume.
 func BenchmarkSignature(b *testing.B) {
-	n := newNetwork(b, 0b00111)
+	b.Run("bits", func(b *testing.B) { benchmarkSignature(b, 0) })
+	b.Run("digits", func(b *testing.B) { benchmarkSignature(b, party.AllOperators) })
+}
+
+func benchmarkSignature(b *testing.B, digitOperators party.OperatorSet) {
+	n := newNetworkWithDigits(b, 0b00111, 0, digitOperators)
 	for _, engine := range n.engines[1:4] {
 		for _, p := range engine.peers {
 			p.pool.receivedCount = maxPoolSize * usesPerGrowth
@@ -19,7 +24,7 @@ func BenchmarkSignature(b *testing.B) {
 	var onlineBytes, totalBytes int
 	n.intercept = func(_, _ party.Operator, p packet) bool {
 		totalBytes += len(p)
-		if p.getKind() >= kindCommit {
+		if !(Message{Data: p}).IsPrecomputation() {
 			onlineBytes += len(p)
 		}
 		return true

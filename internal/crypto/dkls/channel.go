@@ -2,6 +2,7 @@ package dkls
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/cuvane/cuvane/internal/crypto/party"
 	"github.com/cuvane/cuvane/internal/crypto/supply"
@@ -15,6 +16,8 @@ import (
 //	Bob → Alice  extension    any number of batches
 //	Alice → Bob  multiply     one for each extension
 //
+// If both nodes allow the digit VOLE, the offer, the reply and multiply have their digit kinds, and gadget.go ends each batch.
+//
 // A message with another ID or out of sequence is left over from an earlier connection, or follows
 // a lost one. It is ignored before any check, so an honest peer is never blamed for it. After a
 // failed check, a channel ignores everything.
@@ -22,36 +25,65 @@ import (
 // channelEnds names the two nodes of a channel.
 type channelEnds struct{ alice, bob party.NodeID }
 
+// hashOffer covers the offer's kind, and deriveChannelID the reply's. So no key, seed or OT serves both VOLEs.
 func (ends channelEnds) hashOffer(offer packet) digest {
 	return hashValues("channel-offer", encodeIndex(ends.alice), encodeIndex(ends.bob), offer)
 }
 
-func deriveChannelID(offerHash digest, reply []byte) digest {
+func deriveChannelID(offerHash digest, reply packet) digest {
 	return hashValues("channel-id", offerHash[:], reply)
 }
 
-// deriveCorrelationID returns the ID under which both ends store an instance of a channel's batch in their correlation pool.
-func deriveCorrelationID(channelID digest, batchIndex uint64, instance int) digest {
-	sequence := batchIndex*batchSize + uint64(instance)
-	poolBatchID := hashValues("stock-batch", channelID[:], encodeIndex(sequence/supply.BatchSize))
+// batchID names a batch of a channel.
+type batchID struct {
+	channel digest
+	index   uint64
+}
+
+// deriveCorrelationID returns the ID under which both ends store an instance of the batch in their correlation pool.
+func (id batchID) deriveCorrelationID(instance int) digest {
+	sequence := id.index*batchSize + uint64(instance)
+	poolBatchID := hashValues("stock-batch", id.channel[:], encodeIndex(sequence/supply.BatchSize))
 	return digest(supply.NewID([30]byte(poolBatchID[:]), int(sequence%supply.BatchSize)))
 }
 
 // channelOutput is the result of one step of either side.
 type channelOutput struct {
-	packets           []packet
-	aliceCorrelations []aliceCorrelation
-	bobCorrelations   []bobCorrelation
-	err               error
+	packets []packet
+	// multiply, if set, computes the VOLEs of a batch. It may run beside the channel's later steps.
+	multiply func() batchOutput
+	err      error
+}
+
+// channelState is common to both sides.
+type channelState struct {
+	ends   channelEnds
+	random *generator
+	// allowsDigits is this node's setting, and usesDigits what the offer and the reply have agreed.
+	allowsDigits, usesDigits bool
+	hasFailed                atomic.Bool
+	id                       digest
+}
+
+// recordFailure returns err.
+func (c *channelState) recordFailure(err error) error {
+	if err != nil {
+		c.hasFailed.Store(true)
+	}
+	return err
+}
+
+// selectKind returns digitKind if isDigit, and otherwise bitKind.
+func selectKind(isDigit bool, digitKind, bitKind messageKind) messageKind {
+	if isDigit {
+		return digitKind
+	}
+	return bitKind
 }
 
 // aliceChannel is Alice's side. Each offer restarts it with a fresh Δ.
 type aliceChannel struct {
-	ends      channelEnds
-	random    *generator
-	hasFailed bool
-
-	id digest
+	channelState
 	// choices and baseKeys are set between the offer and the trees, and sender afterwards.
 	choices  block
 	baseKeys *[baseOTCount]block
@@ -60,9 +92,9 @@ type aliceChannel struct {
 
 func (c *aliceChannel) handlePacket(p packet) (output channelOutput) {
 	switch {
-	case c.hasFailed:
+	case c.hasFailed.Load():
 		return output
-	case p.getKind() == kindBaseOffer:
+	case p.getKind() == kindBaseOffer || p.getKind() == kindDigitOffer:
 		output = c.handleOffer(p)
 	case p.getKind() == kindTrees && p.getID() == c.id && c.baseKeys != nil:
 		c.sender, output.err = newExtensionSender(c.id, c.choices, c.baseKeys, p.getBody())
@@ -71,54 +103,44 @@ func (c *aliceChannel) handlePacket(p packet) (output channelOutput) {
 	case p.getKind() == kindExtension && p.getID() == c.id && c.sender != nil:
 		output = c.handleExtension(p)
 	}
-	c.hasFailed = output.err != nil
+	output.err = c.recordFailure(output.err)
 	return output
 }
 
 func (c *aliceChannel) handleOffer(offer packet) channelOutput {
 	offerHash := c.ends.hashOffer(offer)
 	choices := c.random.generateBlock()
-	keys, reply, err := receiveBaseOTs(c.random, offerHash, offer.getBody(), choices)
+	keys, body, err := receiveBaseOTs(c.random, offerHash, offer.getBody(), choices)
 	if err != nil {
 		return channelOutput{err: err}
 	}
+	//guard:require S10 TestDigitVOLENeedsBothSettings
+	c.usesDigits = c.allowsDigits && offer.getKind() == kindDigitOffer
+	reply := newPacket(selectKind(c.usesDigits, kindDigitReply, kindBaseReply), offer.getID(), body)
 	c.id, c.choices, c.baseKeys, c.sender = deriveChannelID(offerHash, reply), choices, keys, nil
-	return channelOutput{packets: []packet{newPacket(kindBaseReply, offer.getID(), reply)}}
+	return channelOutput{packets: []packet{reply}}
 }
 
 func (c *aliceChannel) handleExtension(p packet) channelOutput {
-	batchIndex, message := p.splitBatch()
-	if batchIndex != c.sender.batchCount {
+	id, message := p.splitBatch()
+	//guard:reject S10 TestReplayedBatchIsIgnored
+	if id.index != c.sender.batchCount {
 		return channelOutput{}
 	}
 	batch, err := c.sender.extendBatch(message)
 	if err != nil {
 		return channelOutput{err: err}
 	}
-	defer otBatches.Release(batch)
-	reply := newPacket(kindMultiply, c.id, encodeIndex(batchIndex))
-	_, voleMessages := reply.splitBatch()
-	workspace := workspaces.Acquire()
-	defer workspaces.Release(workspace)
-	correlations := make([]aliceCorrelation, batchSize)
-	for instance := range correlations {
-		voleMessage := voleMessages[instance*voleMessageSize:][:voleMessageSize]
-		correlations[instance] = workspace.multiplyAsAlice(c.random, c.sender.delta, batch, instance, voleMessage)
-		correlations[instance].id = deriveCorrelationID(c.id, batchIndex, instance)
-	}
-	return channelOutput{packets: []packet{reply}, aliceCorrelations: correlations}
+	task := &aliceTask{id: id, batch: batch, random: c.random.fork(), delta: c.sender.delta, usesDigits: c.usesDigits}
+	return channelOutput{multiply: task.multiply}
 }
 
 // bobChannel is Bob's side.
 type bobChannel struct {
-	ends      channelEnds
-	random    *generator
-	hasFailed bool
-
+	channelState
 	// offer and baseSender are set between the offer and the reply, and receiver afterwards.
 	offer      packet
 	baseSender baseOTSender
-	id         digest
 	receiver   *extensionReceiver
 	// requestedCount counts the batches ever requested, and pending holds those that await Alice.
 	requestedCount uint64
@@ -133,13 +155,13 @@ func (c *bobChannel) requestBatch() channelOutput {
 	}
 	var offer []byte
 	c.baseSender, offer = newBaseOTSender(c.random)
-	c.offer = newPacket(kindBaseOffer, c.random.generateBytes(), offer)
+	c.offer = newPacket(selectKind(c.allowsDigits, kindDigitOffer, kindBaseOffer), c.random.generateBytes(), offer)
 	return channelOutput{packets: []packet{slices.Clone(c.offer)}}
 }
 
 func (c *bobChannel) extendRequestedBatches() (packets []packet) {
-	for c.receiver != nil && !c.hasFailed && c.receiver.batchCount < c.requestedCount {
-		p := newPacket(kindExtension, c.id, encodeIndex(c.receiver.batchCount))
+	for c.receiver != nil && !c.hasFailed.Load() && c.receiver.batchCount < c.requestedCount {
+		p := newBatchPacket(kindExtension, batchID{c.id, c.receiver.batchCount})
 		_, message := p.splitBatch()
 		c.pending = append(c.pending, c.receiver.extendBatch(message))
 		packets = append(packets, p)
@@ -147,50 +169,53 @@ func (c *bobChannel) extendRequestedBatches() (packets []packet) {
 	return packets
 }
 
+// handlePacket retains p if the output has multiply, until that returns.
 func (c *bobChannel) handlePacket(p packet) (output channelOutput) {
 	switch {
-	case c.hasFailed:
+	case c.hasFailed.Load():
 		return output
-	case p.getKind() == kindBaseReply && c.offer != nil && p.getID() == c.offer.getID():
-		output = c.handleReply(p.getBody())
-	case p.getKind() == kindMultiply && p.getID() == c.id && len(c.pending) > 0:
+	case c.isReply(p):
+		output = c.handleReply(p)
+	case c.isMultiply(p):
 		output = c.handleMultiply(p)
 	}
-	c.hasFailed = output.err != nil
+	output.err = c.recordFailure(output.err)
 	return output
 }
 
-func (c *bobChannel) handleReply(reply []byte) channelOutput {
+func (c *bobChannel) isReply(p packet) bool {
+	//guard:require S10 TestBobIgnoresADigitReplyUnlessHeAllowsIt only=allowsDigits
+	isDigitReply := p.getKind() == kindDigitReply && c.allowsDigits
+	return (isDigitReply || p.getKind() == kindBaseReply) && c.offer != nil && p.getID() == c.offer.getID()
+}
+
+func (c *bobChannel) isMultiply(p packet) bool {
+	//guard:require S10 TestChannelIgnoresTheOtherVOLE only=getKind
+	return p.getKind() == selectKind(c.usesDigits, kindDigitMultiply, kindMultiply) && p.getID() == c.id && len(c.pending) > 0
+}
+
+func (c *bobChannel) handleReply(reply packet) channelOutput {
 	offerHash := c.ends.hashOffer(c.offer)
-	keys, err := c.baseSender.deriveKeys(offerHash, reply)
+	keys, err := c.baseSender.deriveKeys(offerHash, reply.getBody())
 	if err != nil {
 		return channelOutput{err: err}
 	}
 	defer clear(keys[:])
 	var trees []byte
-	c.offer, c.id = nil, deriveChannelID(offerHash, reply)
+	c.offer, c.id, c.usesDigits = nil, deriveChannelID(offerHash, reply), reply.getKind() == kindDigitReply
 	c.receiver, trees = newExtensionReceiver(c.random, c.id, keys)
 	return channelOutput{packets: append([]packet{newPacket(kindTrees, c.id, trees)}, c.extendRequestedBatches()...)}
 }
 
 func (c *bobChannel) handleMultiply(p packet) channelOutput {
-	batchIndex, voleMessages := p.splitBatch()
-	if batchIndex != c.receiver.batchCount-uint64(len(c.pending)) {
+	if id, _ := p.splitBatch(); id.index != c.receiver.batchCount-uint64(len(c.pending)) {
 		return channelOutput{}
 	}
-	batch := c.pending[0]
-	defer otBatches.Release(batch)
+	task := &bobTask{message: p, batch: c.pending[0], random: c.random.fork()}
 	c.pending = slices.Delete(c.pending, 0, 1)
-	workspace := workspaces.Acquire()
-	defer workspaces.Release(workspace)
-	correlations := make([]bobCorrelation, batchSize)
-	for instance := range correlations {
-		var err error
-		voleMessage := voleMessages[instance*voleMessageSize:][:voleMessageSize]
-		if correlations[instance], err = workspace.multiplyAsBob(batch, instance, voleMessage); err != nil {
-			return channelOutput{err: err}
-		}
-		correlations[instance].id = deriveCorrelationID(c.id, batchIndex, instance)
-	}
-	return channelOutput{bobCorrelations: correlations}
+	return channelOutput{multiply: func() batchOutput {
+		output := task.multiply()
+		output.err = c.recordFailure(output.err)
+		return output
+	}}
 }

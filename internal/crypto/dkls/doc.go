@@ -66,21 +66,24 @@
 //	pprf.go       SoftSpokenOT's punctured PRFs, once for each channel
 //	extension.go  SoftSpokenOT with its consistency check, once for each batch (section 5.1)
 //	vole.go       random VOLE (Protocol 5.2); each instance yields one correlation
-//	channel.go    the order of the messages of the four layers above
+//	digitvole.go  the digit VOLE, which replaces vole.go if both nodes allow it; digittree.go has its trees
+//	multiply.go   the VOLEs of one batch
+//	channel.go    the order of the messages of the layers above; gadget.go has the digit VOLE's last two
 //	signing.go    Protocol 3.6, steps 5 to 8; consumes one correlation of each of six channels
 //	check.go      step 8's consistency check, once for each session and counterparty
 //	batch.go      the curve arithmetic of steps 5 to 8, for several signatures at once
 //	signature.go  Protocol 3.6, step 10
 //
-// vector.go defines the bit operations that the VOLE repeats for each OT, which portable.go implements in
-// Go and kernels_amd64.go with AVX-512.
+// vector.go defines the bit operations that a VOLE repeats for each OT or leaf. They exist in Go, and in
+// kernels_amd64.go with AVX-512 and with AES-NI.
 //
-// suppliers.go connects sessions to the correlation pool. pool.go, refill.go, session.go and steps.go schedule the channels and
+// suppliers.go connects sessions to the correlation pool. pool.go, refill.go, channeljobs.go, session.go and steps.go schedule the channels and
 // the signing rounds. stock.go is the coordinator's side of round 1 ahead of time, and noncestore.go the signer's. These files hold no cryptography.
 //
 // # Differences from the paper
 //
-//   - Package supply realizes the random VOLE (Functionality 3.5) with a protocol of its own.
+//   - Package supply realizes the random VOLE (Functionality 3.5) with a protocol of its own. So does the digit
+//     VOLE, which is off by default. journal/digit-vole.md has its security argument.
 //   - The VOLE uses ξ = 512 OTs instead of 416 (ePrint 2026/654), ρ = 1, and a challenge that binds
 //     the OT transcript (ePrint 2026/976).
 //   - The VOLE runs ahead of time on random inputs a. In step 7, Alice sends her real inputs minus a,

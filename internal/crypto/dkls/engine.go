@@ -41,7 +41,7 @@ type Message struct {
 // IsPrecomputation distinguishes the large messages of the suppliers, which must arrive in order, from the
 // small ones of sessions, which may overtake those on another connection between the same two nodes.
 func (m Message) IsPrecomputation() bool {
-	return supply.IsMessage(m.Data) || packet(m.Data).getKind() < kindCommit
+	return supply.IsMessage(m.Data) || packet(m.Data).getKind() < kindCommit || packet(m.Data).getKind() >= kindDigitOffer
 }
 
 // Result ends a session.
@@ -88,6 +88,8 @@ type Engine struct {
 	keyEpoch api.KeyEpoch
 	random   *generator
 	supplier *supply.Supplier
+	// allowsDigits is supply.Settings.AllowsDigitVOLE.
+	allowsDigits bool
 
 	// refillRate is the number of batches a tick that RefillCorrelationPool may request, and refillCredit those that it has not.
 	refillRate, refillCredit float64
@@ -115,7 +117,7 @@ func NewEngine(self party.NodeID, keyEpoch api.KeyEpoch, random io.Reader, pool 
 		return nil, fmt.Errorf("dkls: node ID %v is not valid", self)
 	}
 	e := &Engine{
-		self: self, keyEpoch: keyEpoch, random: new(generator),
+		self: self, keyEpoch: keyEpoch, random: new(generator), allowsDigits: pool.AllowsDigitVOLE,
 		peers: map[party.NodeID]*peer{}, sessions: map[SessionID]*Session{}, earlyCancellations: newEarlyStore[struct{}](nil),
 	}
 	if _, err := io.ReadFull(random, e.random.key[:]); err != nil {
@@ -175,12 +177,16 @@ func (e *Engine) HandleMessage(node party.NodeID, data []byte) error {
 	switch p.getKind() {
 	case kindCommit, kindReveal:
 		e.handleSessionPacket(from, p)
-		return nil
 	case kindOrder, kindToken, kindWithdrawal:
 		return e.handleStockPacket(node, p)
+	case kindGadget:
+		e.handleGadget(from, p)
+	case kindAcknowledgement:
+		e.handleAcknowledgement(from, p)
 	default:
-		return e.handleChannelPacket(from, append(allocateMessage(len(p))[:0], p...))
+		return e.handleChannelPacket(from, p)
 	}
+	return nil
 }
 
 // Tick advances the Engine's time by TickInterval.
@@ -192,7 +198,7 @@ func (e *Engine) Tick() {
 	for _, node := range slices.Sorted(maps.Keys(e.peers)) {
 		p := e.peers[node]
 		// While steps are queued, the delay is local and a restart would only add work.
-		if len(p.pool.requests) > 0 && len(p.bobSteps) == 0 && e.tickCount-p.pool.progressTick > timeoutTicks<<p.restartCount {
+		if len(p.pool.requests) > 0 && p.bobQueue.countJobs() == 0 && e.tickCount-p.pool.progressTick > timeoutTicks<<p.restartCount {
 			p.restartCount = min(p.restartCount+1, maxTimeoutDoublings)
 			e.restartPool(p)
 		}
@@ -214,6 +220,9 @@ func (e *Engine) removePeer(node party.NodeID, cause error) {
 		delete(e.peers, node)
 		e.supplier.Disconnect(node)
 		p.waiting = nil
+		for len(p.withoutGadget) > 0 {
+			p.eraseOldestShares()
+		}
 		e.failSessions(cause, func(s *Session) bool { return s.findExchange(p) >= 0 })
 		e.stock.removeSigner(node)
 		//guard:effect I6 TestDisconnectErasesStoredNonces

@@ -107,23 +107,25 @@ func TestSigningChecksBanThePeer(t *testing.T) {
 
 func TestChannelAnswersNothingAfterFailedCheck(t *testing.T) {
 	random := &generator{}
-	alice, bob := aliceChannel{random: random}, bobChannel{random: random}
+	var alice aliceChannel
+	var bob bobChannel
+	alice.random, bob.random = random, random
 	alice.sender, bob.receiver = newExtensionPair(random)
 	var extensions, replies [4]packet
 	for i := range extensions {
 		extensions[i] = bob.requestBatch().packets[0]
 	}
-	replies[0], replies[1] = alice.handlePacket(extensions[0]).packets[0], alice.handlePacket(extensions[1]).packets[0]
+	replies[0], replies[1] = alice.handlePacket(extensions[0]).multiply().reply, alice.handlePacket(extensions[1]).multiply().reply
 
 	extensions[2][len(extensions[2])-1] ^= 1
 	replies[0][len(replies[0])-1] ^= 1
-	if !errors.Is(alice.handlePacket(extensions[2]).err, ErrExtensionCheck) || !errors.Is(bob.handlePacket(replies[0]).err, ErrVOLECheck) {
+	if !errors.Is(alice.handlePacket(extensions[2]).err, ErrExtensionCheck) || !errors.Is(bob.handlePacket(replies[0]).multiply().err, ErrVOLECheck) {
 		t.Fatal("a wrong message was accepted")
 	}
-	if len(bob.handlePacket(replies[1]).bobCorrelations) != 0 {
+	if bob.handlePacket(replies[1]).multiply != nil {
 		t.Error("Bob accepted a batch after a failed check")
 	}
-	if len(alice.handlePacket(extensions[3]).packets) != 0 {
+	if alice.handlePacket(extensions[3]).multiply != nil {
 		t.Error("Alice answered a batch after a failed check")
 	}
 }

@@ -103,6 +103,8 @@ type network struct {
 	rounds                         map[SessionID]*round
 	maxPoolBytes, failedCheckCount int
 	keyEpoch                       api.KeyEpoch
+	// digitOperators allow the digit VOLE.
+	digitOperators party.OperatorSet
 	// intercept may edit a message as it is sent, or drop it by returning false.
 	// It gets all but those of package supply, which go to interceptSupply.
 	intercept, interceptSupply func(from, to party.Operator, p packet) bool
@@ -114,7 +116,11 @@ func newNetwork(t testing.TB, operators party.OperatorSet) *network {
 }
 
 func newNetworkWithPool(t testing.TB, operators party.OperatorSet, maxPoolBytes int) *network {
-	n := &network{TB: t, maxPoolBytes: maxPoolBytes, random: &generator{}, scheduler: rand.New(rand.NewPCG(1, 2)), rounds: map[SessionID]*round{}}
+	return newNetworkWithDigits(t, operators, maxPoolBytes, 0)
+}
+
+func newNetworkWithDigits(t testing.TB, operators party.OperatorSet, maxPoolBytes int, digitOperators party.OperatorSet) *network {
+	n := &network{TB: t, maxPoolBytes: maxPoolBytes, digitOperators: digitOperators, random: &generator{}, scheduler: rand.New(rand.NewPCG(1, 2)), rounds: map[SessionID]*round{}}
 	for operator := range party.AllOperators.All() {
 		n.replaceEngine(operator)
 	}
@@ -135,7 +141,8 @@ func (n *network) skipBaseOTs() *network {
 				bob := n.engines[other].peers[engine.self].pool.channel
 				p.aliceChannel.sender, bob.receiver = newExtensionPair(n.random)
 				bob.id = n.random.generateBytes()
-				p.aliceChannel.id = bob.id
+				bob.usesDigits = bob.allowsDigits && p.aliceChannel.allowsDigits
+				p.aliceChannel.id, p.aliceChannel.usesDigits = bob.id, bob.usesDigits
 			}
 		}
 	}
@@ -144,7 +151,8 @@ func (n *network) skipBaseOTs() *network {
 
 func (n *network) replaceEngine(operator party.Operator) {
 	seed := n.random.generateBytes()
-	n.engines[operator] = requireValue(NewEngine(getNode(operator), n.keyEpoch, bytes.NewReader(seed[:]), supply.Settings{MaxCorrelationPoolBytes: n.maxPoolBytes}))
+	settings := supply.Settings{MaxCorrelationPoolBytes: n.maxPoolBytes, AllowsDigitVOLE: n.digitOperators.Contains(operator)}
+	n.engines[operator] = requireValue(NewEngine(getNode(operator), n.keyEpoch, bytes.NewReader(seed[:]), settings))
 	n.jobs[operator] = nil
 }
 

@@ -10,14 +10,18 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/curve/simd"
 )
 
-func selectBackend() backend {
+// listBackends returns the backends that the processor supports, the fastest first.
+func listBackends() (backends []backend) {
 	if simd.Active == simd.IFMA && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VAES && cpu.X86.HasAES {
-		return kernelBackend{}
+		backends = append(backends, kernelBackend{})
 	}
-	return portableBackend{}
+	if cpu.X86.HasAVX && cpu.X86.HasAES {
+		backends = append(backends, aesniBackend{})
+	}
+	return append(backends, portableBackend{})
 }
 
-// The kernels are in kernels_amd64.s. None has a branch or an address that depends on its data.
+// The kernels are in kernels_amd64.s and aes_amd64.s. None has a branch or an address that depends on its data.
 
 const laneCount = 8
 
@@ -52,3 +56,73 @@ func (kernelBackend) transposeRows(rows *[otCount]block, columns *matrix, instan
 func (kernelBackend) expandRows(pads *rowPads, key block, rows *[otCount]block) {
 	hashRows(pads, &key, rows)
 }
+
+func (kernelBackend) expandLevel(nodes *groupNodes, count int, keys *groupBlocks, swapMasks *groupWords) (upperSums groupBlocks) {
+	expandLevelVAES(&nodes[0][0], count, &keys[0], &swapMasks[0][0], &upperSums[0])
+	return upperSums
+}
+
+func (kernelBackend) sumPads(nodes *groupNodes, keys *groupBlocks, digits *groupWords) (sums padSums) {
+	sumPadsVAES(&nodes[0][0], &keys[0], &digits[0][0], &sums.plain.low[0][0])
+	return sums
+}
+
+// aesniBackend encrypts with AES-NI, for processors without AVX-512.
+type aesniBackend struct{ portableBackend }
+
+func (aesniBackend) expandRows(pads *rowPads, key block, rows *[otCount]block) {
+	hashRowsAESNI(pads, &key, rows)
+}
+
+func (aesniBackend) expandLevel(nodes *groupNodes, count int, keys *groupBlocks, swapMasks *groupWords) (upperSums groupBlocks) {
+	for tree := range groupSize {
+		expandLevelAESNI(&nodes[0][tree], count, &keys[tree], &swapMasks[tree][0], &upperSums[tree])
+	}
+	return upperSums
+}
+
+func (aesniBackend) sumPads(nodes *groupNodes, keys *groupBlocks, digits *groupWords) (sums padSums) {
+	for tree := range groupSize {
+		sumPadsAESNI(&nodes[0][tree], &keys[tree], &digits[tree][0], &sums.plain.low[tree][0])
+	}
+	return sums
+}
+
+// The constants of aes_amd64.s. roundConstants are those of AES-128's key schedule, in each 32-bit word.
+//
+//nolint:unused // The assembly reads them.
+var (
+	wordOnes         = repeatWord(1)
+	lastWordRotation = repeatWord(0x0c0f0e0d_0c0f0e0d)
+	roundConstants   = func() (constants [10]groupWords) {
+		for round, constant := range [...]uint64{0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36} {
+			constants[round] = repeatWord(constant<<32 | constant)
+		}
+		return constants
+	}()
+)
+
+//nolint:unused // See above.
+func repeatWord(word uint64) (words groupWords) {
+	for tree := range words {
+		words[tree] = [2]uint64{word, word}
+	}
+	return words
+}
+
+// The next kernels are the methods of backend, for a whole group with VAES, and for the one tree that their pointers select with AES-NI.
+
+//go:noescape
+func expandLevelVAES(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
+
+//go:noescape
+func expandLevelAESNI(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
+
+//go:noescape
+func sumPadsVAES(nodes, keys *block, digits, sums *uint64)
+
+//go:noescape
+func sumPadsAESNI(nodes, keys *block, digits, sums *uint64)
+
+//go:noescape
+func hashRowsAESNI(pads *rowPads, key *block, rows *[otCount]block)

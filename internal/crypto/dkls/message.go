@@ -15,8 +15,9 @@ const (
 	formatVersion = 5
 	headerSize    = 2 + digestSize
 	// batchIndexSize is the length of the counter that starts the body of a batch message.
-	batchIndexSize   = 8
-	multiplyBodySize = batchIndexSize + batchSize*voleMessageSize
+	batchIndexSize        = 8
+	multiplyBodySize      = batchIndexSize + batchSize*voleMessageSize
+	digitMultiplyBodySize = batchIndexSize + batchSize*digitMessageSize
 )
 
 type messageKind uint8
@@ -32,6 +33,13 @@ const (
 	kindOrder                             // coordinator to signer: run round 1 ahead of time
 	kindToken                             // signer to coordinator: the nonces of an order are stored
 	kindWithdrawal                        // signer to coordinator: the nonces of a token are erased
+
+	// The digit VOLE. The first three replace kindBaseOffer, kindBaseReply and kindMultiply.
+	kindDigitOffer
+	kindDigitReply
+	kindDigitMultiply
+	kindGadget          // Bob to Alice, for each batch
+	kindAcknowledgement // Alice to Bob, for each batch
 )
 
 var bodySizes = map[messageKind]int{
@@ -45,6 +53,12 @@ var bodySizes = map[messageKind]int{
 	kindOrder:      binary.Size(orderBody{}),
 	kindToken:      len(token{}),
 	kindWithdrawal: len(token{}),
+
+	kindDigitOffer:      pointSize,
+	kindDigitReply:      baseReplySize,
+	kindDigitMultiply:   digitMultiplyBodySize,
+	kindGadget:          batchIndexSize + len(gadgetSeed{}),
+	kindAcknowledgement: batchIndexSize,
 }
 
 // getTrailerSize returns the number of bytes after the bodies, which is less than a body has.
@@ -97,6 +111,10 @@ func newPacket(kind messageKind, id digest, prefix []byte) packet {
 	return p
 }
 
+func newBatchPacket(kind messageKind, id batchID) packet {
+	return newPacket(kind, id.channel, encodeIndex(id.index))
+}
+
 // newSessionPacket returns a header with room for one body for each member of s.
 func newSessionPacket(kind messageKind, s *Session) packet {
 	p := make(packet, 0, headerSize+len(s.members)*bodySizes[kind]+kind.getTrailerSize())
@@ -138,10 +156,13 @@ func (p packet) getGamma(input int) *group.Commitment {
 	return (*group.Commitment)(p[len(p)-(inputCount-input)*group.CommitmentSize:])
 }
 
-// splitBatch returns the batch index and the rest of the body.
-func (p packet) splitBatch() (uint64, []byte) {
-	return binary.BigEndian.Uint64(p.getBody()), p.getBody()[batchIndexSize:]
+// splitBatch returns the ID of the batch and the rest of the body.
+func (p packet) splitBatch() (batchID, []byte) {
+	return batchID{channel: p.getID(), index: binary.BigEndian.Uint64(p.getBody())}, p.getBody()[batchIndexSize:]
 }
+
+// getGadgetSeed requires a gadget.
+func (p packet) getGadgetSeed() *gadgetSeed { return (*gadgetSeed)(p.getBody()[batchIndexSize:]) }
 
 // encodeBody returns the memory of body. Its fields are byte arrays, so that memory is their
 // concatenation, which TestBodiesAreEncodedFieldByField checks.

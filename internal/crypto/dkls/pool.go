@@ -26,8 +26,6 @@ const (
 	windowDuration = 400 * time.Millisecond
 	// rateWeight is the weight of one batch in a channel's mean rate.
 	rateWeight = 0.25
-	// maxQueuedSteps bounds the unprocessed messages of a channel. An honest peer stays below it.
-	maxQueuedSteps = 4 * maxWindowSize
 )
 
 // peer is the state of one connection.
@@ -37,13 +35,14 @@ type peer struct {
 	// minRoundTrip is zero until a round trip is known.
 	minRoundTrip time.Duration
 
-	// This node as Alice.
-	aliceChannel *aliceChannel
-	aliceSteps   stepQueue
+	// This node as Alice. withoutGadget holds her unfinished batches of the digit VOLE, oldest first.
+	aliceChannel  *aliceChannel
+	aliceQueue    channelQueue
+	withoutGadget []batchOutput
 
 	// This node as Bob. waiting holds the sessions that lack a correlation.
 	pool     *pool
-	bobSteps stepQueue
+	bobQueue channelQueue
 	waiting  []*Session
 	// restartCount counts the timeouts since the pool last received a batch.
 	restartCount int
@@ -61,6 +60,8 @@ type pool struct {
 	progressTick  uint64
 	// requests holds the outstanding batches, oldest first.
 	requests []batchRequest
+	// unacknowledged holds those of the digit VOLE whose gadget is sent.
+	unacknowledged []batchOutput
 	// rate is the number of correlations a second that the channel has delivered while it had requests, or zero
 	// before its first batch. Few requests understate it by the round trip.
 	rate  float64
@@ -95,23 +96,22 @@ func (p *peer) computeWindowSize() int {
 	return min(max(p.pool.countBatchesIn(2*p.minRoundTrip+processingTime), baseWindowSize), maxWindowSize)
 }
 
-// stepQueue runs the steps of a channel one at a time, in order. The first job is the running one.
-type stepQueue []*Job
-
 func (e *Engine) newPeer(node party.NodeID) *peer {
-	p := &peer{
-		node:         node,
-		supplier:     e.supplier,
-		aliceChannel: &aliceChannel{ends: channelEnds{alice: e.self, bob: node}, random: e.random.fork()},
-	}
+	p := &peer{node: node, supplier: e.supplier, aliceChannel: new(aliceChannel)}
+	e.initializeChannel(&p.aliceChannel.channelState, channelEnds{alice: e.self, bob: node})
 	p.earlyPackets = newEarlyStore(func(_ SessionID, early packet) { p.earlyMemberCount -= early.countMembers() })
 	return p
+}
+
+func (e *Engine) initializeChannel(c *channelState, ends channelEnds) {
+	c.ends, c.random, c.allowsDigits = ends, e.random.fork(), e.allowsDigits
 }
 
 // restartPool discards Bob's partial batch, which Alice may have lost, and starts a new channel.
 func (e *Engine) restartPool(p *peer) {
 	e.supplier.DropPartialBatch(p.node)
-	p.pool = &pool{channel: &bobChannel{ends: channelEnds{alice: p.node, bob: e.self}, random: e.random.fork()}}
+	p.pool = &pool{channel: new(bobChannel)}
+	e.initializeChannel(&p.pool.channel.channelState, channelEnds{alice: p.node, bob: e.self})
 	e.requestBatches(p, batchSize, 1)
 }
 
@@ -135,7 +135,7 @@ func (e *Engine) requestBatches(p *peer, targetCount, windowSize int) {
 			pool.progressTick = e.tickCount
 		}
 		pool.requests = append(pool.requests, batchRequest{tick: e.tickCount, outstandingCount: len(pool.requests) + 1})
-		e.enqueueStep(p, &p.bobSteps, pool.channel.requestBatch, func(channelOutput) {})
+		e.enqueueStep(p, &p.bobQueue, nil, pool.channel.requestBatch)
 	}
 }
 
@@ -143,68 +143,4 @@ func (e *Engine) requestBatches(p *peer, targetCount, windowSize int) {
 // of a round would then serve different sessions, and few of those would finish.
 func (p *peer) isBacklogged() bool {
 	return p.pool.rate > 0 && float64(p.countWaitingMembers()) > p.pool.rate*Timeout.Seconds()/3 && !p.supplier.HasContributors(p.node)
-}
-
-func (e *Engine) handleChannelPacket(from *peer, p packet) error {
-	queue, handle, apply := &from.aliceSteps, from.aliceChannel.handlePacket, from.storeAliceCorrelations
-	if kind := p.getKind(); kind == kindBaseReply || kind == kindMultiply {
-		pool := from.pool
-		queue, handle = &from.bobSteps, pool.channel.handlePacket
-		apply = func(output channelOutput) { e.storeBobCorrelations(from, pool, output.bobCorrelations) }
-	}
-	if len(*queue) >= maxQueuedSteps {
-		return wrapPeerError(from.node, ErrOverloaded)
-	}
-	job := e.enqueueStep(from, queue, func() channelOutput {
-		defer ReleaseMessage(p)
-		return handle(p)
-	}, apply)
-	job.IsSlow = p.getKind() == kindBaseOffer || p.getKind() == kindBaseReply
-	return nil
-}
-
-// enqueueStep schedules one step of a channel. A failed check bans the peer even if its connection
-// has closed in the meantime.
-func (e *Engine) enqueueStep(p *peer, queue *stepQueue, step func() channelOutput, apply func(channelOutput)) *Job {
-	var output channelOutput
-	job := &Job{Owner: p.node.Operator(), run: func() { output = step() }}
-	job.complete = func() {
-		if output.err != nil {
-			e.reportFault(&Fault{Peer: p.node, Err: output.err})
-		}
-		if e.peers[p.node] != p {
-			return
-		}
-		if *queue = slices.Delete(*queue, 0, 1); len(*queue) > 0 {
-			e.output.Jobs = append(e.output.Jobs, (*queue)[0])
-		}
-		for _, reply := range output.packets {
-			e.sendPacket(p.node, reply)
-		}
-		apply(output)
-	}
-	if *queue = append(*queue, job); len(*queue) == 1 {
-		e.output.Jobs = append(e.output.Jobs, job)
-	}
-	return job
-}
-
-func (e *Engine) storeBobCorrelations(p *peer, pool *pool, correlations []bobCorrelation) {
-	if len(correlations) == 0 || pool != p.pool {
-		return
-	}
-	for _, correlation := range correlations {
-		e.supplier.StoreAsBob(p.node, &supply.BobCorrelation{ID: supply.ID(correlation.id), B: correlation.b, D: correlation.d})
-	}
-	clear(correlations)
-	pool.completeRequest(e.tickCount, p.minRoundTrip)
-	p.restartCount = 0
-	e.serveWaitingSessions(p)
-}
-
-func (p *peer) storeAliceCorrelations(output channelOutput) {
-	for _, correlation := range output.aliceCorrelations {
-		p.supplier.StoreAsAlice(p.node, supply.ID(correlation.id), &supply.AliceCorrelation{A: correlation.a, C: correlation.c})
-	}
-	clear(output.aliceCorrelations)
 }

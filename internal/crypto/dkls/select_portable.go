@@ -2,4 +2,4 @@
 
 package dkls
 
-func selectBackend() backend { return portableBackend{} }
+func listBackends() []backend { return []backend{portableBackend{}} }

@@ -30,8 +30,8 @@ func (s *Supplier) computeOTTarget(p *peer) int {
 	return min(BatchSize+int(p.demand.peakRate*OTTargetCover.Seconds()), min(p.demand.otAllowance, p.demand.reportedOTAllowance)*BatchSize)
 }
 
-// StoreAsAlice takes this node's half of a correlation from OT. The IDs of a batch must arrive in order, and an ID with
-// the index zero replaces the partial batch.
+// StoreAsAlice takes this node's half of a correlation from OT. The IDs of a batch must arrive in order, and any other
+// is dropped. An ID with the index zero replaces the partial batch.
 func (s *Supplier) StoreAsAlice(peer party.NodeID, id ID, correlation *AliceCorrelation) {
 	p := s.findConnectedPeer(peer)
 	a := &p.alice
@@ -42,6 +42,10 @@ func (s *Supplier) StoreAsAlice(peer party.NodeID, id ID, correlation *AliceCorr
 		a.otBatchCount++
 	}
 	batch := a.partial
+	//guard:reject S4 TestAliceDropsCorrelationsFromOTThatAreOutOfOrder
+	if batch == nil || batch.id != key || batch.size != index {
+		return
+	}
 	for i := range InputCount {
 		batch.items.a[i].SetElement(batch.size, correlation.A[i])
 		batch.items.c[i].SetElement(batch.size, correlation.C[i])

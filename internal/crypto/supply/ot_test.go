@@ -84,3 +84,16 @@ func TestRunsReplaceTheLargerBatchesFromOT(t *testing.T) {
 	}
 	n.takeCorrelation(aliceID, bobID)
 }
+
+// With the digit VOLE, Bob decides which batches Alice completes.
+func TestAliceDropsCorrelationsFromOTThatAreOutOfOrder(t *testing.T) {
+	n := newNetwork(t, 0)
+	alice, correlation := n.nodes[aliceID], new(AliceCorrelation)
+	alice.StoreAsAlice(bobID, NewID(batchID{1, 1}, 1), correlation)
+	alice.StoreAsAlice(bobID, NewID(batchID{1, 1}, 0), correlation)
+	alice.StoreAsAlice(bobID, NewID(batchID{1, 1}, 2), correlation)
+	alice.StoreAsAlice(bobID, NewID(batchID{2, 1}, 1), correlation)
+	if size := n.getPeer(aliceID, bobID).alice.partial.size; size != 1 {
+		t.Errorf("the partial batch has %d items, expected 1", size)
+	}
+}

@@ -52,6 +52,9 @@ type Settings struct {
 	Disk Disk
 	// GetSpareFraction, if set, returns the part of its full rate at which the pool may grow without delaying payments.
 	GetSpareFraction func() float64
+	// AllowsDigitVOLE lets package dkls refill the pool by the digit VOLE, with the peers that allow it too. config.Node.DigitVOLE
+	// says why it is off by default.
+	AllowsDigitVOLE bool
 }
 
 // Supplier is one node's Alice, Bob and contributor for all its peers. Only its tasks do I/O. It is not safe

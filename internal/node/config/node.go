@@ -67,6 +67,10 @@ type Node struct {
 	BaseStockDiskPercent *int `toml:"base_stock_disk_percent,omitempty"`
 	// BaseStockCover is how long the pool should last at the recent peak rate, in the form of LogRetention.
 	BaseStockCover string `toml:"base_stock_cover,omitempty"`
+	// DigitVOLE makes correlations without a pool from 83 KB a payment instead of 308, with the peers that set it too. It is off by
+	// default because the protocol is this project's own, has had no outside audit, and would leak key shares if it were wrong.
+	// Turn it on after such an audit, where links limit Base during an outage. journal/digit-vole.md has the argument and the rates.
+	DigitVOLE bool `toml:"digit_vole,omitempty"`
 	// DirectRoundsFrom is the round trip to a quorum from which the node leads with direct rounds, in the form of LogRetention.
 	DirectRoundsFrom string `toml:"direct_rounds_from,omitempty"`
 	// MinFreePercent is the free space on DataDir's file system down to which the log is kept for an operator

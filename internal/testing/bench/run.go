@@ -57,6 +57,8 @@ type Options struct {
 	NodeBinary  string
 	Commands    faults.Commands
 	ShardCount  int
+	// UsesDigitVOLE sets digit_vole on every node.
+	UsesDigitVOLE bool
 	// CoresPerNode, unless 0, gives each node that many cores of its own. The generator keeps the rest.
 	CoresPerNode int
 	// ParentDirectory holds the cluster's temporary directory, which is kept after a failure or with KeepFiles.

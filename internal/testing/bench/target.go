@@ -19,6 +19,7 @@ import (
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/dev/devcluster"
+	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/usage"
 	"github.com/cuvane/cuvane/internal/testing/bench/faults"
 	"github.com/cuvane/cuvane/internal/testing/bench/loadclient"
@@ -53,7 +54,7 @@ func openTarget(ctx context.Context, options Options, directory string, cores co
 		options.Logger.Info("starting a local cluster", "directory", directory)
 		t.injector, err = faults.Start(ctx, options.Workload, devcluster.Options{
 			Directory: directory, Binary: options.NodeBinary, ShardCount: options.ShardCount, NodesPerOperator: options.Workload.NodesPerOperator,
-			NodeCores: cores.nodes,
+			NodeCores: cores.nodes, EditConfig: func(_ cluster.NodeID, node *config.Node) { node.DigitVOLE = options.UsesDigitVOLE },
 		}, options.Commands)
 	}
 	if err != nil {
