@@ -38,6 +38,7 @@ type proposedPayment struct {
 // pendingEntry is the content of an entry that has not been proposed.
 type pendingEntry struct {
 	commands []byte
+	encoder  logformat.PaymentEncoder
 	// payments holds the payment requests among commands, in order.
 	payments []proposedPayment
 	// upload is the one that the first command executes, or nil.
@@ -141,6 +142,7 @@ func (c *Coordinator) proposeEntry(timestamp int64, entry *pendingEntry) bool {
 		c.sendEarlyRound(early)
 	}
 	c.startEarlyRounds(c.status.LastIndex, payments)
+	entry.encoder.Reset()
 	entry.commands, entry.payments = commands[:0], slices.Delete(entry.payments, 0, len(entry.payments))
 	return true
 }

@@ -136,7 +136,8 @@ func (c *Coordinator) takeSums(r *round) (hasSum bool) {
 		switch {
 		case !r.isDirect():
 			seals = append(seals, logformat.Seal{
-				Payment: p.open.ID, Digest: p.evaluation.Digest, Signers: request.Signers, Keys: request.GetKeys(position), R: sum.R, Masked: sum.Masked,
+				Payment: p.open.ID, Digest: p.evaluation.Digest, HasDigestPrefix: true,
+				Signers: request.Signers, Keys: request.GetKeys(position), R: sum.R, Masked: sum.Masked,
 			})
 			c.setPhase(p, phaseProposed)
 		case p.awaitsVoid():

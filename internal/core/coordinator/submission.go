@@ -237,7 +237,7 @@ func (c *Coordinator) proposeRequest(submission *SubmittedRequest) {
 	} else {
 		c.gates.countUnappliedEdit(request, 1)
 	}
-	c.proposer.add(c.config.Ledger.AppendPrepared(c.proposer.commands, submission.GetPrepared()))
+	c.proposer.add(c.config.Ledger.AppendPrepared(c.proposer.commands, &c.proposer.encoder, submission.GetPrepared()))
 }
 
 // releaseHeldRequests proposes the requests that have waited for log time, once that may advance.

@@ -19,7 +19,7 @@ func (l *Ledger) PrefetchRequest(r *PreparedRequest) {
 	prefetch.Value(r.business)
 	prefetch.Value(r.wallet)
 	prefetch.Value(r.walletPolicy)
-	prefetch.Slice(r.command)
+	prefetch.Slice(r.compact)
 	prefetch.Slice(r.check.accepted.Memo)
 	for i := range r.lookupCount {
 		l.prefetchKey(r.lookups[i].Key)

@@ -198,7 +198,10 @@ func TestPreparedPrechecksAndVerdictsNeedNoReadOfTheDisk(t *testing.T) {
 			outcome, _, err := cold.PrecheckPrepared(prepared, f.now)
 			expected, _, _ := f.Precheck(request, f.now)
 			expectEqual(t, "outcome", must(outcome, err), expected)
-			expectEqual(t, "command", cold.AppendPrepared(nil, prepared), f.AppendRequest(nil, request))
+			decode := func(commands []byte) []logformat.Command {
+				return must(new(logformat.CommandDecoder).DecodeCommands(logformat.EncodeEntry(f.now, commands)))
+			}
+			expectEqual(t, "command", decode(cold.AppendPrepared(nil, new(logformat.PaymentEncoder), prepared)), decode(f.AppendRequest(nil, request)))
 		})
 
 		cold, gated = f.openColdCopy()
@@ -290,7 +293,7 @@ func TestLeaderLooksUpARequestIDOnce(t *testing.T) {
 	leader.preparer.PrepareRequests(prepared)
 	_, isDone, err := leader.PrecheckPrepared(prepared, f.now)
 	expectEqual(t, "isDone", must(isDone, err), false)
-	f.check(leader.Apply(leader.GetHead().Index+1, logformat.EncodeEntry(f.now, leader.AppendPrepared(nil, prepared))))
+	f.check(leader.Apply(leader.GetHead().Index+1, logformat.EncodeEntry(f.now, leader.AppendPrepared(nil, new(logformat.PaymentEncoder), prepared))))
 	expectEqual(t, "open payments and lookups", [2]int{len(leader.ListOpenPayments()), lookupCount}, [2]int{1, 1})
 }
 

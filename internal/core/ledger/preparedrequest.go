@@ -52,8 +52,8 @@ type PreparedRequest struct {
 	lookupCount int
 	// proposed is the part of PreparedEntry.proposedLookups that follows those in lookups.
 	proposed []state.KeyLookup
-	// command is the result of Ledger.AppendRequest.
-	command []byte
+	// compact is the transaction of a canonical request, in the form of chain.Chain.Compact.
+	compact []byte
 	check   transactionCheck
 	// split is the result of SplitPrepared.
 	split *logformat.SplitCommand
@@ -143,10 +143,8 @@ func (p *Preparer) prepareRequest(r *PreparedRequest) {
 	}
 	if view.IsReady() && request.IsCanonical() {
 		r.walletPolicy = view.Policy
-		const compactSize, commandSize = 48, 272 // Both fit the transactions that the SDKs build.
-		buffer := make([]byte, compactSize+commandSize)
-		compact := view.Chain.Compact(buffer[:0:compactSize], request.Transaction, view.Transfer, request.RequestID)
-		r.command = logformat.AppendCompactPayment(buffer[compactSize:compactSize], request, compact)
+		const compactSize = 48 // It fits the transactions that the SDKs build.
+		r.compact = view.Chain.Compact(make([]byte, 0, compactSize), request.Transaction, view.Transfer, request.RequestID)
 	}
 }
 

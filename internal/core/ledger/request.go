@@ -150,13 +150,14 @@ func (l *Ledger) AppendRequest(commands []byte, request *logformat.Request) []by
 }
 
 // AppendPrepared is AppendRequest without the work that prepared holds. The next entries reuse its lookup.
-func (l *Ledger) AppendPrepared(commands []byte, prepared *PreparedRequest) []byte {
-	if prepared.preparer != l.preparer || prepared.command == nil {
+// encoder is that of the entry with commands.
+func (l *Ledger) AppendPrepared(commands []byte, encoder *logformat.PaymentEncoder, prepared *PreparedRequest) []byte {
+	if prepared.preparer != l.preparer || prepared.compact == nil {
 		return l.AppendRequest(commands, prepared.Request)
 	}
 	l.dropSharedLookups()
 	l.proposedLookups = append(l.proposedLookups, prepared.lookups[:prepared.lookupCount]...)
-	return append(commands, prepared.command...)
+	return encoder.Append(commands, prepared.Request, prepared.compact)
 }
 
 func (l *Ledger) dropSharedLookups() {

@@ -24,7 +24,11 @@ func (l *Ledger) findSigningPayment(id logformat.PaymentID, digest [32]byte) *Pa
 }
 
 func (l *Ledger) applySeal(seal *logformat.Seal) {
-	p := l.findSigningPayment(seal.Payment, seal.Digest)
+	digest := seal.Digest
+	if open := l.index.getByID(seal.Payment); open != nil && seal.NamesDigest(&open.Evaluation.Digest) {
+		digest = open.Evaluation.Digest
+	}
+	p := l.findSigningPayment(seal.Payment, digest)
 	//guard:reject I3 TestNothingButItsRoundAffectsAnUndecidedPayment only=IsUndecided
 	if p == nil || p.Pin.IsUndecided() {
 		return
@@ -55,7 +59,7 @@ func (l *Ledger) applySeal(seal *logformat.Seal) {
 	}
 	l.releasePayment(p)
 	p.InlineSeal = *seal
-	p.InlineSeal.R = p.CopyBytes(seal.R, nil)
+	p.InlineSeal.Digest, p.InlineSeal.HasDigestPrefix, p.InlineSeal.R = digest, false, p.CopyBytes(seal.R, nil)
 	p.Seal = &p.InlineSeal
 	//guard:effect I10 sim.TestPlainShareWaitsForForkCheckOfExactlyItsSeal
 	p.SealIndex = l.meta.Head.Index

@@ -29,3 +29,16 @@ func TestSealWithUnknownKeysHasNoEffect(t *testing.T) {
 		f.expectBudget(0, 100)
 	}
 }
+
+func TestSealWithADigestPrefixGetsTheLedgersDigest(t *testing.T) {
+	f := newFixture(t)
+	seal := newSeal(f.reserve("a", 1).Open)
+	short := seal
+	short.HasDigestPrefix = true
+	stale := short
+	stale.Digest[7]++
+	f.apply(logformat.AppendSealBlock(nil, logformat.SealBlock{stale}))
+	expectEqual(t, "the seal after one of another evaluation", f.GetOpenPayment(seal.Payment).Seal, nil)
+	f.apply(logformat.AppendSealBlock(nil, logformat.SealBlock{short}))
+	expectEqual(t, "the seal", f.GetOpenPayment(seal.Payment).Seal, &seal)
+}

@@ -170,6 +170,13 @@ func readCompactPayment(d *codec.Decoder) *CompactPayment {
 	d.ReadFixed(r.Signature[:])
 	r.Intent = ReadIntent(d)
 	r.amountDecimals = d.ReadUint8()
+	r.checkCompactFields(d)
+	payment.Transaction = d.ReadBytes()
+	return payment
+}
+
+// checkCompactFields fails d unless the decoded IDs and intent are those of a canonical request.
+func (r *Request) checkCompactFields(d *codec.Decoder) {
 	for i, id := range [...]string{r.Business, r.Wallet, r.RequestID} {
 		if api.CheckID(idFields[i], id) != nil {
 			d.Fail("payment has an invalid ID")
@@ -178,8 +185,6 @@ func readCompactPayment(d *codec.Decoder) *CompactPayment {
 	if !r.hasCanonicalIntent() {
 		d.Fail("payment has an intent that is not canonical")
 	}
-	payment.Transaction = d.ReadBytes()
-	return payment
 }
 
 func readCompactPaymentWithQuery(d *codec.Decoder) *CompactPayment {

@@ -72,6 +72,8 @@ const (
 	tagFailureWithVotes
 	tagRecoveryWithVotes
 	tagCertifiedCheckpoint
+	tagDeltaPayment
+	tagShortSealBlock
 )
 
 // EncodeEntry returns the log entry for concatenated commands. timestamp is the leader's Unix time in
@@ -117,6 +119,8 @@ type CommandDecoder struct {
 	commands []Command
 	seals    []Seal
 	records  []Record
+	// deltaPayments holds the commands of PaymentEncoder so far.
+	deltaPayments []*CompactPayment
 }
 
 // Reset invalidates the result of DecodeCommands, and drops all references to its entry.
@@ -124,7 +128,8 @@ func (c *CommandDecoder) Reset() {
 	clear(c.commands)
 	clear(c.seals)
 	clear(c.records)
-	c.commands, c.seals, c.records = c.commands[:0], c.seals[:0], c.records[:0]
+	clear(c.deltaPayments)
+	c.commands, c.seals, c.records, c.deltaPayments = c.commands[:0], c.seals[:0], c.records[:0], c.deltaPayments[:0]
 }
 
 // DecodeCommands returns the commands of entry, up to the first malformed one, for which it returns
@@ -173,7 +178,15 @@ func (c *CommandDecoder) readCommand(d *codec.Decoder, version EntryVersion) Com
 		return &c.seals[len(c.seals)-1]
 	case tagSealBlock:
 		if version.Has(rule.SigningBlocks) {
-			return c.readSealBlock(d)
+			return c.readSealBlock(d, false)
+		}
+	case tagShortSealBlock:
+		if version.Has(rule.ShortCommands) {
+			return c.readSealBlock(d, true)
+		}
+	case tagDeltaPayment:
+		if version.Has(rule.ShortCommands) {
+			return c.readDeltaPayment(d)
 		}
 	case tagRecordBlock:
 		if version.Has(rule.SigningBlocks) {

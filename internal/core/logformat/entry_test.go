@@ -111,6 +111,8 @@ func FuzzDecodeCommands(f *testing.F) {
 		AppendRejection(nil, newTestPayment(f), api.ProblemCode("forbidden")),
 		AppendRecovery(nil, &Recovery{Index: 300, CommittedSeals: []api.Hash{{1}}}),
 		encodeCommands(newDirectRoundCommands()),
+		encodeDeltaPayments(newRandomPayments(f, 1)[:4]),
+		AppendSealBlock(nil, SealBlock{{Payment: 1, Digest: [32]byte{1}, HasDigestPrefix: true, Signers: 7, R: []byte("R")}}),
 	} {
 		if _, err := new(CommandDecoder).DecodeCommands(EncodeEntry(0, commands)); err != nil {
 			f.Fatal(err)
@@ -128,9 +130,15 @@ func FuzzDecodeCommands(f *testing.F) {
 		var encoded []byte
 		var decoder CommandDecoder
 		for d := codec.NewDecoder(commands); d.Len() > 0 && d.Err() == nil; {
+			start := len(commands) - d.Len()
 			if command := decoder.readCommand(&d, CurrentEntryVersion); d.Err() == nil {
 				decoder.commands = append(decoder.commands, command)
-				encoded = append(encoded, encodeCommands([]Command{command})...)
+				if commands[start] == tagDeltaPayment { // It has one encoding for each choice of bases.
+					checkPlainEncoding(t, command.(*CompactPayment))
+					encoded = append(encoded, commands[start:len(commands)-d.Len()]...)
+				} else {
+					encoded = append(encoded, encodeCommands([]Command{command})...)
+				}
 				checkStoredDigest(t, command)
 			}
 		}

@@ -1,6 +1,7 @@
 package logformat
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -63,14 +64,33 @@ func (k SigningKeys) DeriveMaskDigest(approvalDigest [32]byte) [32]byte {
 type Seal struct {
 	Payment PaymentID
 	Digest  [32]byte
-	Signers cluster.OperatorSet
-	Keys    SigningKeys
+	// HasDigestPrefix says that the log holds only the first digestPrefixSize bytes of Digest. A ledger's seals have all of it.
+	HasDigestPrefix bool
+	Signers         cluster.OperatorSet
+	Keys            SigningKeys
 	// R is the round's public nonce data: R for FROST, and R and u for ECDSA.
 	R []byte
 	// Masked is the sum of the signers' masked shares.
 	Masked group.Scalar
 	// Direct is nil unless the ledger has made the seal from a direct round.
 	Direct *DirectSeal
+}
+
+// digestPrefixSize lets a ledger tell that a seal is stale. No promise depends on it, because mask shares are derived from the
+// ledger's own digest: shares for another one open to no signature, like any other wrong sum.
+const digestPrefixSize = 8
+
+// getLoggedDigest returns the part of s.Digest that the log holds.
+func (s *Seal) getLoggedDigest() []byte {
+	if s.HasDigestPrefix {
+		return s.Digest[:digestPrefixSize]
+	}
+	return s.Digest[:]
+}
+
+// NamesDigest reports whether s is for the evaluation with digest.
+func (s *Seal) NamesDigest(digest *[32]byte) bool {
+	return bytes.HasPrefix(digest[:], s.getLoggedDigest())
 }
 
 // DeriveMaskDigest returns the digest argument of package mask for the round of s.
@@ -102,7 +122,7 @@ func NewRecord(seal *Seal, signature []byte) Record {
 
 // The members of a block take effect independently and in order, as if each were a command.
 type (
-	// SealBlock holds one or more seals of one round, which therefore have equal Signers and Keys.Seeds.
+	// SealBlock holds one or more seals of one round, which therefore have equal Signers, Keys.Seeds and HasDigestPrefix.
 	SealBlock []Seal
 	// RecordBlock holds one or more records, without Faulty.
 	RecordBlock []Record
@@ -130,25 +150,30 @@ func readMemberCount(d *codec.Decoder, minMemberSize int) int {
 
 // AppendSealBlock appends the command for block.
 func AppendSealBlock(commands []byte, block SealBlock) []byte {
-	commands = block[0].Keys.Seeds.Append(append(commands, tagSealBlock, byte(block[0].Signers)))
+	tag := byte(tagSealBlock)
+	if block[0].HasDigestPrefix {
+		tag = tagShortSealBlock
+	}
+	commands = block[0].Keys.Seeds.Append(append(commands, tag, byte(block[0].Signers)))
 	commands = binary.AppendUvarint(commands, uint64(len(block)))
 	var previous PaymentID
 	for i := range block {
 		seal := &block[i]
 		commands = binary.AppendUvarint(AppendPaymentID(commands, &previous, seal.Payment), uint64(seal.Keys.KeyBatch))
-		commands = append(codec.AppendBytes(append(commands, seal.Digest[:]...), seal.R), seal.Masked[:]...)
+		commands = append(codec.AppendBytes(append(commands, seal.getLoggedDigest()...), seal.R), seal.Masked[:]...)
 	}
 	return commands
 }
 
-func (c *CommandDecoder) readSealBlock(d *codec.Decoder) SealBlock {
+func (c *CommandDecoder) readSealBlock(d *codec.Decoder, hasDigestPrefix bool) SealBlock {
 	signers, seeds := cluster.OperatorSet(d.ReadUint8()), ReadMaskSeeds(d)
-	block := extendList(&c.seals, readMemberCount(d, len(Seal{}.Digest)+len(Seal{}.Masked)))
+	block := extendList(&c.seals, readMemberCount(d, len((&Seal{HasDigestPrefix: hasDigestPrefix}).getLoggedDigest())+len(Seal{}.Masked)))
 	var previous PaymentID
 	for i := range block {
 		seal := &block[i]
 		seal.Payment, seal.Signers, seal.Keys = ReadPaymentID(d, &previous), signers, SigningKeys{seeds, KeyBatchID(d.ReadUvarint())}
-		d.ReadFixed(seal.Digest[:])
+		seal.HasDigestPrefix = hasDigestPrefix
+		d.ReadFixed(seal.getLoggedDigest())
 		seal.R = d.ReadBytes()
 		d.ReadFixed(seal.Masked[:])
 	}
