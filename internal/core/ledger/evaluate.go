@@ -329,10 +329,6 @@ func (l *Ledger) finishPayment(p *Payment) {
 	l.deleteOpenRecord(p)
 	if p.RequestKey != (state.IndexKey{}) { // The key of a superseded refusal is stored already.
 		l.store.AddFinalKey(p.RequestKey, sequence)
-		//guard:require I3 TestWalletWithEarlierKeysHasNoHighestID
-		isFirst := links.InWallet == 0 && l.hasRule(rule.HighestRequestIDs) && !l.mayHaveKeysWithoutWallet(b)
-		//guard:effect I3 TestDeferredLookupFindsAPaymentThatBecameFinal
-		w.AddFinalID(p.Record.RequestID, isFirst)
 	}
 	if p.Record.Status != api.StatusRefused && p.PayloadKey != (state.IndexKey{}) {
 		l.store.AddFinalKey(p.PayloadKey, sequence)

@@ -73,8 +73,3 @@ func (l *Ledger) findFinalRecord(b *state.Business, key state.IndexKey) (_ *reco
 	}
 	return l.store.LoadFinalRecord(b, lookup), lookup.Sequence
 }
-
-// mayHaveKeysWithoutWallet reports whether a recovery or a reconciliation can have stored request keys of b's future wallets.
-func (l *Ledger) mayHaveKeysWithoutWallet(b *state.Business) bool {
-	return l.meta.SequenceOffset != 0 || b.IsBeforeRecovery(1) || b.GetLastChange(api.ChangeReconciliation) != 0
-}

@@ -189,7 +189,7 @@ func (e *PreparedEntry) prepareRequest(r *PreparedRequest, payment *preparedPaym
 		return proposed
 	}
 	r.proposed = proposed
-	p.startRequestLookup(r)
+	p.startLookup(r, state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, request.RequestID))
 	if view := r.wallet.GetView(&request.Intent); request.Kind == logformat.PutPayment && view.IsReady() {
 		if payment != nil {
 			payment.expand(view.Chain, view.Transfer)

@@ -132,7 +132,7 @@ func (p *Preparer) prepareRequest(r *PreparedRequest) {
 		return
 	}
 	request := r.Request
-	p.startRequestLookup(r)
+	p.startLookup(r, state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, request.RequestID))
 	if request.Kind != logformat.PutPayment {
 		return
 	}
@@ -218,22 +218,17 @@ func (p *Preparer) prepareEvaluation(r *PreparedRequest, view *state.WalletView,
 func (p *Preparer) lookUpDuplicates(r *PreparedRequest, view *state.WalletView, accepted *chain.Accepted, version logformat.EntryVersion) {
 	visitDuplicateKeys(r.Request, r.wallet, view, accepted, version, func(key state.IndexKey) {
 		if r.findLookup(key) == nil {
-			p.startLookup(r, key, nil)
+			p.startLookup(r, key)
 		}
 	})
 }
 
-func (p *Preparer) startRequestLookup(r *PreparedRequest) {
-	p.startLookup(r, state.MakeWalletIndexKey(state.PrefixRequestID, r.wallet.WalletKey, r.Request.RequestID), &r.Request.RequestID)
-}
-
-// startLookup adds the lookup of key to r, from r.proposed if that has it. Otherwise ReadKeys must follow. requestID is nil, or
-// the one that key stands for.
-func (p *Preparer) startLookup(r *PreparedRequest, key state.IndexKey, requestID *string) {
+// startLookup adds the lookup of key to r, from r.proposed if that has it. Otherwise ReadKeys must follow.
+func (p *Preparer) startLookup(r *PreparedRequest, key state.IndexKey) {
 	lookup := r.addLookup(key)
 	if index := slices.IndexFunc(r.proposed, func(other state.KeyLookup) bool { return other.Key == key }); index >= 0 {
 		*lookup, r.proposed = r.proposed[index], r.proposed[index+1:]
-	} else if requestID == nil || !lookup.Defer(r.wallet, requestID) {
+	} else {
 		p.state.Prefetch(lookup.Key[:])
 	}
 }

@@ -141,7 +141,6 @@ func TestRecoveryImportsNoForgedPayment(t *testing.T) {
 			"its total of payee":                 chargeInstead(func(p *record.Payment) { p.Intent.Payee.Bytes[0]++ }),
 			"its count of the last minute":       chargeInstead(func(p *record.Payment) { p.DecidedAt -= time.Minute.Milliseconds() }),
 			"its total of fees":                  func(f *stateForger) { f.wallet.Fees = policy.DayTotal[uint64]{} },
-			"is above the highest one":           func(f *stateForger) { f.wallet.AddFinalID("0", true) },
 			"leads to event 0":                   func(f *stateForger) { f.deleteKeys(state.PrefixRequestID) },
 			"is not in the index":                func(f *stateForger) { f.deleteKeys(state.PrefixPayload) },
 			"the index of request IDs has":       addRequestKey(s.wallet.name, "unused"),

@@ -71,10 +71,6 @@ func (c *businessCheck) checkRequestKey(wallet state.WalletKey, sequence uint64,
 	if indexed != sequence {
 		return fmt.Errorf("its request ID %.160q leads to event %d", r.RequestID, indexed)
 	}
-	//guard:reject I3 sim.TestRecoveryImportsNoForgedPayment only=IsAboveFinalIDs
-	if w := s.LoadWallet(b, r.Wallet); w != nil && w.IsAboveFinalIDs(r.RequestID) {
-		return fmt.Errorf("its request ID %.160q is above the highest one of wallet %q", r.RequestID, r.Wallet)
-	}
 	if successor := s.FindSupersedingEvent(b, sequence, event); successor != 0 {
 		if next, _ := s.LoadEvent(b, successor); next == nil || next.Payment == nil || next.Payment.Wallet != r.Wallet || next.Payment.RequestID != r.RequestID {
 			return fmt.Errorf("event %d supersedes it, but has another request ID", successor)

@@ -90,8 +90,6 @@ const (
 	TagMonthCountStart
 	// TagPayeeWallet is the payee_wallet of a payment's first request.
 	TagPayeeWallet
-	// TagHighestID is, in a wallet's counters, the length and the first 32 bytes of its final payments' highest request ID.
-	TagHighestID
 
 	// TagLimit exceeds every tag.
 	TagLimit

@@ -37,7 +37,6 @@ func (s *Store) UpdateLookup(lookup *KeyLookup) {
 	case lookup.Generation != nil:
 		//guard:effect I3 ledger.TestStalePreparationGivesTheSameHeads
 		lookup.Sequence = lookup.Generation.FindFinalSequence(lookup.Key)
-	case s.isProvenNew(lookup):
 	default:
 		if lookup.Sequence = s.generation.FindFinalSequence(lookup.Key); lookup.Sequence == 0 {
 			lookup.Sequence = s.LoadFinalSequence(lookup.Key)

@@ -122,13 +122,10 @@ type KeyLookup struct {
 	Key IndexKey
 	// Sequence is that of the final payment's event, or zero.
 	Sequence uint64
-	// Generation is nil if the read failed or is deferred.
+	// Generation is nil if the read failed.
 	Generation *Generation
 	// final is set by Loader.LoadFinalRecord.
 	final *preloadedRecord
-	// wallet and requestID are set by Defer.
-	wallet    *Wallet
-	requestID *string
 }
 
 type preloadedRecord struct {
@@ -137,11 +134,8 @@ type preloadedRecord struct {
 	hasLostData bool
 }
 
-// LookUpKey sets the other fields of lookup from its Key, unless it is deferred.
+// LookUpKey sets the other fields of lookup from its Key.
 func (l *Loader) LookUpKey(lookup *KeyLookup) {
-	if lookup.wallet != nil {
-		return
-	}
 	generation := l.GetGeneration()
 	if sequence, err := readFinalSequence(l.reader, lookup.Key[:]); err == nil {
 		lookup.Sequence, lookup.Generation = sequence, generation

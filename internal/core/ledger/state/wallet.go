@@ -41,9 +41,7 @@ type Wallet struct {
 	WalletRecord
 	Policy   *policy.Wallet
 	Accounts accountCache
-	// highestID is the value of record.TagHighestID, or zero.
-	highestID idRank
-	// mutex guards Accounts and highestID. It is also held to change WalletRecord's fields that a WalletView copies, and Policy.
+	// mutex guards Accounts. It is also held to change WalletRecord's fields that a WalletView copies, and Policy.
 	mutex sync.Mutex
 
 	Spending policy.Spending
@@ -79,10 +77,7 @@ func (s *Store) LoadWallet(b *Business, id string) *Wallet {
 	if b == nil {
 		return nil
 	}
-	return s.loadWalletByKey(WalletKey{b.Number, id})
-}
-
-func (s *Store) loadWalletByKey(key WalletKey) *Wallet {
+	key := WalletKey{b.Number, id}
 	if w, found := s.Wallets.Get(key); found {
 		return w
 	}
@@ -208,7 +203,6 @@ func (w *Wallet) readCounters(d *codec.Decoder) {
 	if d.Len() > 0 {
 		w.Fees.Read(d)
 		w.CounterFields = d.ReadFields(record.TagLimit)
-		copy(w.highestID[:], w.CounterFields.GetString(record.TagHighestID))
 	}
 }
 

@@ -227,8 +227,6 @@ const (
 	DirectRounds Rule = 6
 	// A payment may refer to the fields of earlier ones in its entry, and a seal may hold only a prefix of its digest.
 	ShortCommands Rule = 6
-	// A wallet stores the highest request ID of its final payments, unless it may have had one before.
-	HighestRequestIDs Rule = 6
 	// A business policy may have monthly_cap and groups, and a wallet policy group. Every business counts its month.
 	SharedCaps Rule = 6
 	// A wallet policy may have internal_transfers, and a payment payee_wallet.
