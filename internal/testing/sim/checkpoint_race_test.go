@@ -41,7 +41,7 @@ func TestReplicaThatAppliesEntriesDuringAFetchFetchesAgain(t *testing.T) {
 func TestRestartedReplicaReplaysItsLogBeforeAFetch(t *testing.T) {
 	runScript(t, func(s *scenario) {
 		lagging := s.nodes[4]
-		for range 2000 { // A pass applies at most 256 KiB.
+		for range 4000 { // A pass applies at most 256 KiB.
 			refused := s.newValidPayment()
 			refused.body.Intent.Amount++
 			submitCommand(s.nodes[0].process.set, 0, s.signPayment(refused), func(ledger.Outcome, error) {})
