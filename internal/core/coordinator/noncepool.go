@@ -17,7 +17,7 @@ const (
 	refillTimeout = 500 * time.Millisecond
 	// initialRequestWindow bounds the pending commitments of a new connection, so that they fit TCP's initial window of
 	// 14 KB. A whole pool would hold the votes and appends behind it for three round trips of slow start.
-	initialRequestWindow = (8 << 10) / len(frost.Commitment{})
+	initialRequestWindow = (12 << 10) / len(frost.Commitment{})
 )
 
 type pooledCommitment struct {
@@ -148,6 +148,7 @@ func (p *Pool) refill(source *source) {
 	maxRequestedCount := p.size + min(source.missCount, signer.MaxNonceBurst) - len(source.commitments)
 	if source.requestWindow < p.size {
 		maxRequestedCount = min(maxRequestedCount, source.requestWindow)
+		batchSize = min(batchSize, initialRequestWindow/3) // Whole batches fill the window.
 	}
 	for source.requestedCount+batchSize <= maxRequestedCount {
 		if source.requestedCount == 0 {

@@ -72,18 +72,35 @@ func (vectorBackend) varTimeDecode(points []Point, valid []bool, encodings [][32
 		powers := w.power.raise(s.uv[:streamCount])
 		for stream := range streamCount {
 			offset := start + stream*laneCount
-			s.computeRoots(stream, &powers[stream])
+			multiplyField(&s.point[0], &s.u[stream], &powers[stream])
+			s.computeRoots(stream)
 			s.selectRoots(stream, getChunk(points, offset, laneCount), valid[offset:], encodings[offset:])
 		}
 	}
 }
 
-func (s *decodingState) computeRatio(stream int, encodings [][32]byte) {
-	y, u, v := &s.y[stream], &s.u[stream], &s.v[stream]
+func (vectorBackend) varTimeDecodeHints(points []Point, valid []bool, encodings, hints [][32]byte) {
+	w := acquireWorkspace()
+	defer w.release()
+	s := &w.decoding
+	for start := 0; start < len(encodings); start += laneCount {
+		s.computeRatio(0, getChunk(encodings, start, laneCount))
+		loadEncodings(&s.point[0], getChunk(hints, start, laneCount))
+		s.computeRoots(0)
+		s.selectRoots(0, getChunk(points, start, laneCount), valid[start:], encodings[start:])
+	}
+}
+
+func loadEncodings(v *fieldVector, encodings [][32]byte) {
 	for lane := range encodings {
 		value := decodeLimbs(&encodings[lane])
-		setLane(y, lane, &value)
+		setLane(v, lane, &value)
 	}
+}
+
+func (s *decodingState) computeRatio(stream int, encodings [][32]byte) {
+	y, u, v := &s.y[stream], &s.u[stream], &s.v[stream]
+	loadEncodings(y, encodings)
 	squareField1(u, y, 1)
 	multiplyField(v, u, &dVector)
 	addField(v, v, &oneVector)
@@ -91,11 +108,10 @@ func (s *decodingState) computeRatio(stream int, encodings [][32]byte) {
 	multiplyField(&s.uv[stream], u, v)
 }
 
-// computeRoots computes the candidate x = u·(uv)^((p − 5)/8). It is a root if v·x² = u, and x·√−1
-// is a root if v·x² = −u. Otherwise there is none.
-func (s *decodingState) computeRoots(stream int, power *fieldVector) {
+// computeRoots tests the candidate x in point. It is a root if v·x² = u, and x·√−1 is a root if v·x² = −u.
+// If x is u·(uv)^((p − 5)/8), there is otherwise none.
+func (s *decodingState) computeRoots(stream int) {
 	x, u := &s.point[0], &s.u[stream]
-	multiplyField(x, u, power)
 	multiplyField(&s.otherX, x, &sqrtMinusOneVector)
 	squareField1(&s.check, x, 1)
 	multiplyField(&s.check, &s.check, &s.v[stream])
@@ -140,11 +156,11 @@ type encodingState struct {
 	x, y     fieldVector
 }
 
-func (vectorBackend) encode(encodings [][32]byte, points []Point) {
+func (vectorBackend) encode(encodings, hints [][32]byte, points []Point) {
 	w := acquireWorkspace()
 	defer w.release()
 	for start := 0; start < len(points); start += maxInversionBatch * laneCount {
-		w.encoding.encode(&w.power, encodings[start:], getChunk(points, start, maxInversionBatch*laneCount))
+		w.encoding.encode(&w.power, encodings[start:], hints[min(start, len(hints)):], getChunk(points, start, maxInversionBatch*laneCount))
 	}
 }
 
@@ -154,7 +170,7 @@ func loadCoordinate(v *fieldVector, coordinate int, points []Point) {
 	}
 }
 
-func (s *encodingState) encode(power *powerState, encodings [][32]byte, points []Point) {
+func (s *encodingState) encode(power *powerState, encodings, hints [][32]byte, points []Point) {
 	vectorCount := (len(points) + laneCount - 1) / laneCount
 	s.prefixes[0] = oneVector
 	s.z[vectorCount-1] = oneVector // a zero in an unused lane would erase that lane of every vector
@@ -178,6 +194,9 @@ func (s *encodingState) encode(power *powerState, encodings [][32]byte, points [
 			encoding := &encodings[i*laneCount+lane]
 			encodeLane(encoding, &s.y, lane)
 			encoding[31] |= byte(s.x[0][lane] << 7)
+			if len(hints) > 0 {
+				encodeLane(&hints[i*laneCount+lane], &s.x, lane)
+			}
 		}
 	}
 }

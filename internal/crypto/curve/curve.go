@@ -26,7 +26,10 @@ type (
 // backend implements the exported functions of the same names, which validate the slice lengths.
 type backend interface {
 	varTimeDecode(points []Point, valid []bool, encodings [][32]byte)
-	encode(encodings [][32]byte, points []Point)
+	// varTimeDecodeHints is varTimeDecode without square roots. If hints[i] is wrong, it may clear valid[i] and set any point.
+	varTimeDecodeHints(points []Point, valid []bool, encodings, hints [][32]byte)
+	// encode ignores nil hints.
+	encode(encodings, hints [][32]byte, points []Point)
 	add(sums, addends []Point)
 	multiplyByCofactor(points []Point)
 	multiplyBase(products []Point, scalars []Scalar)
@@ -46,7 +49,7 @@ func VarTimeDecode(points []Point, valid []bool, encodings [][32]byte) {
 // Encode sets encodings[i] to the canonical encoding of points[i].
 func Encode(encodings [][32]byte, points []Point) {
 	requireLength("encodings", len(encodings), len(points))
-	selectBackend().encode(encodings, points)
+	selectBackend().encode(encodings, nil, points)
 }
 
 // Add adds addends[i] to sums[i].

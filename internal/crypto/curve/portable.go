@@ -21,8 +21,21 @@ func (portableBackend) varTimeDecode(points []Point, valid []bool, encodings [][
 	}
 }
 
+func (portableBackend) varTimeDecodeHints(points []Point, valid []bool, encodings, hints [][32]byte) {
+	for i := range encodings {
+		var x, y, z, t field.Element
+		_, _ = x.SetBytes(hints[i][:]) // fails only if the length is not 32
+		_, _ = y.SetBytes(encodings[i][:])
+		if x.Absolute(&x); encodings[i][31]>>7 == 1 {
+			x.Negate(&x)
+		}
+		_, err := points[i].SetExtendedCoordinates(&x, &y, z.One(), t.Multiply(&x, &y))
+		valid[i] = err == nil
+	}
+}
+
 // encode inverts all Z with one exponentiation, by Montgomery's method.
-func (portableBackend) encode(encodings [][32]byte, points []Point) {
+func (portableBackend) encode(encodings, hints [][32]byte, points []Point) {
 	prefixes := make([]field.Element, len(points)+1) // prefixes[i] is the product of the Z of points[:i]
 	prefixes[0].One()
 	for i := range points {
@@ -36,6 +49,9 @@ func (portableBackend) encode(encodings [][32]byte, points []Point) {
 		inverse.Multiply(inverse, z)
 		encodings[i] = [32]byte(y.Multiply(y, inverseZ).Bytes())
 		encodings[i][31] |= byte(x.Multiply(x, inverseZ).IsNegative() << 7)
+		if hints != nil {
+			hints[i] = [32]byte(x.Bytes())
+		}
 	}
 }
 

@@ -47,11 +47,11 @@ func computeEveryOperation(b backend, seed byte, size int) [][32]byte {
 	b.varTimeCombine(results[size:2*size], scalars[:size], scalars[size:2*size], points[:size])
 	b.varTimeCombine(results[2*size:], nil, scalars, points)
 	b.varTimeSum(&results[0], scalars[:size], slices.Clone(results[:size]))
-	b.encode(encodings, results)
+	b.encode(encodings, nil, results)
 	b.varTimeDecode(results, make([]bool, 3*size), encodings)
 	b.add(results, points)
 	b.multiplyByCofactor(results[size:])
-	b.encode(encodings, results)
+	b.encode(encodings, nil, results)
 	return encodings
 }
 

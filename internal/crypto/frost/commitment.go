@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cuvane/cuvane/internal/crypto/curve"
+	"github.com/cuvane/cuvane/internal/crypto/zip215"
 )
 
 var (
@@ -14,7 +15,16 @@ var (
 
 func newCommitmentError(owner *participant, commitment *Commitment) error {
 	return fmt.Errorf("%w from signer %d: %x holds a point that is non-canonical, of small order or not on the curve",
-		ErrInvalidCommitment, owner.number, *commitment)
+		ErrInvalidCommitment, owner.number, commitment[:64])
+}
+
+// setWirePoints takes the two points of commitment, which is number index of count.
+func (w *workspace) setWirePoints(commitment *Commitment, index, count int) {
+	encodings, hints := resize(&w.encodings, 2*count), resize(&w.hints, 2*count)
+	for point := range 2 {
+		encoding, hint := commitment.getPoint(point)
+		encodings[point*count+index], hints[point*count+index] = *encoding, *hint
+	}
 }
 
 // decodeWirePoints decodes the wire forms in encodings, multiplies them by 8 into points, and
@@ -22,7 +32,7 @@ func newCommitmentError(owner *participant, commitment *Commitment) error {
 // curve or not canonical, or if its product is the identity.
 func (w *workspace) decodeWirePoints() {
 	points, isValid := resize(&w.points, len(w.encodings)), resize(&w.isValid, len(w.encodings))
-	curve.VarTimeDecode(points, isValid, w.encodings)
+	curve.VarTimeDecodeWithHints(points, isValid, w.encodings, w.hints)
 	for i := range isValid {
 		isValid[i] = isValid[i] && curve.VarTimeIsStrictEncoding(&w.encodings[i])
 	}
@@ -47,11 +57,9 @@ func (s *session) getPeerIndex(rank int) int {
 // decodePeerCommitments fills points and encodings, and fails sessions with an invalid commitment.
 func (w *workspace) decodePeerCommitments(sessions []session) {
 	peerCount, total := countPeers(sessions)
-	encodings := resize(&w.encodings, 2*total)
 	for peer := range total {
 		s := &sessions[peer/peerCount]
-		commitment := &s.commitments[s.getPeerIndex(peer%peerCount)]
-		encodings[peer], encodings[total+peer] = [32]byte(commitment[:32]), [32]byte(commitment[32:])
+		w.setWirePoints(&s.commitments[s.getPeerIndex(peer%peerCount)], peer, total)
 	}
 	w.decodeWirePoints()
 	for peer := range total {
@@ -124,8 +132,9 @@ func (w *workspace) computeGroupCommitments(sessions []session) {
 		}
 		curve.Add(sums, hidingPoints)
 	}
-	encodings := resize(&w.encodings, len(sessions))
-	curve.Encode(encodings, sums)
+	encodings, hints := resize(&w.encodings, len(sessions)), resize(&w.hints, len(sessions))
+	curve.EncodeWithHints(encodings, hints, sums)
+	zip215.NonceHints.Store(hints, encodings)
 	for i := range sessions {
 		s := &sessions[i]
 		if s.groupCommitment = encodings[i]; s.err == nil && s.groupCommitment == identityEncoding {

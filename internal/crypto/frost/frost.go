@@ -149,7 +149,7 @@ func (s *session) prepareSigning(task *Task) error {
 		return err
 	}
 	if own := s.commitments[s.signerIndex]; own != s.nonce.commitment {
-		return fmt.Errorf("%w: %x does not belong to the nonce of signer %d", ErrInvalidCommitment, own, task.Signer)
+		return fmt.Errorf("%w: %x does not belong to the nonce of signer %d", ErrInvalidCommitment, own[:64], task.Signer)
 	}
 	if _, err := s.keyShare.SetCanonicalBytes(task.KeyShare[:]); err != nil {
 		return errors.New("key share is not a canonical scalar")

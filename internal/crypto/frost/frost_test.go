@@ -158,7 +158,7 @@ func TestTorsionInCommitmentIsRemoved(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{4})
 	for _, torsion := range curvetest.ListTorsionPoints() {
 		tasks := generateTasks(t, random, firstQuorum, 10)
-		for encoding := range slices.Chunk(tasks[0].Commitments[1][:], 32) {
+		for encoding := range slices.Chunk(tasks[0].Commitments[1][:64], 32) {
 			point, err := new(curve.Point).SetBytes(encoding)
 			if err != nil {
 				t.Fatal(err)

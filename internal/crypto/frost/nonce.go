@@ -11,8 +11,14 @@ import (
 
 // Commitment is the wire form of a nonce commitment: the encodings of D/8 and E/8, where D and E
 // are the hiding and binding points. The receiver multiplies by 8, which guarantees points in the
-// prime-order subgroup at the cost of three doublings.
-type Commitment [64]byte
+// prime-order subgroup at the cost of three doublings. Their hints for curve.VarTimeDecodeWithHints follow,
+// which affect no result.
+type Commitment [128]byte
+
+// getPoint returns the wire form of D (0) or E (1).
+func (c *Commitment) getPoint(index int) (encoding, hint *[32]byte) {
+	return (*[32]byte)(c[32*index:]), (*[32]byte)(c[64+32*index:])
+}
 
 // Nonce is a signer's secret for one signature. Two shares from one Nonce leak information about
 // the key share, so Sign erases it. Never store a Nonce or keep a copy of one.
@@ -77,10 +83,13 @@ func (w *workspace) generateNonces(random io.Reader, secret *[32]byte, nonces []
 	curve.MultiplyBase(points[:scalarCount], scalars)
 	copy(points[scalarCount:], points)
 	curve.MultiplyByCofactor(points[scalarCount:])
-	curve.Encode(encodings, points)
+	hints := resize(&w.hints, len(points))
+	curve.EncodeWithHints(encodings, hints, points)
 	for i := range nonces {
-		copy(nonces[i].commitment[:32], encodings[2*i][:])
-		copy(nonces[i].commitment[32:], encodings[2*i+1][:])
+		for index := range 2 {
+			encoding, hint := nonces[i].commitment.getPoint(index)
+			*encoding, *hint = encodings[2*i+index], hints[2*i+index]
+		}
 		nonces[i].encodings = [2][32]byte(encodings[scalarCount+2*i:])
 	}
 	return nil

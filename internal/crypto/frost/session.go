@@ -76,9 +76,9 @@ type workspace struct {
 
 	// These hold commitment points. In the signing round, the hiding points of all peers of all
 	// sessions come first, and the binding points follow in the same order.
-	encodings [][32]byte
-	points    []curve.Point
-	isValid   []bool
+	encodings, hints [][32]byte
+	points           []curve.Point
+	isValid          []bool
 
 	seeds, commitmentList                          []byte
 	digests                                        [][64]byte
@@ -133,7 +133,7 @@ func (w *workspace) verifyShare(input session, publicShare [32]byte) error {
 	}
 
 	commitment := &s.commitments[s.signerIndex]
-	w.encodings = append(w.encodings[:0], [32]byte(commitment[:32]), [32]byte(commitment[32:]))
+	w.setWirePoints(commitment, 0, 1)
 	if w.decodeWirePoints(); !w.isValid[0] || !w.isValid[1] {
 		return newCommitmentError(signer, commitment)
 	}

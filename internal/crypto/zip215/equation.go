@@ -19,6 +19,7 @@ type workspace struct {
 	hasher     curve.Hasher
 	transcript []byte
 	encodings  [2 * maxChunkSize][32]byte
+	hints      [2 * maxChunkSize][32]byte
 	isOnCurve  [2 * maxChunkSize]bool
 	points     [2*maxChunkSize + 1]curve.Point
 	factors    [2*maxChunkSize + 1]curve.Scalar
@@ -35,6 +36,12 @@ var (
 	workspaces = sync.Pool{New: func() any { return new(workspace) }}
 	basePoint  = *edwards25519.NewGeneratorPoint()
 )
+
+// keyHints has room for the keys of about 60,000 wallets and their agents, in 8 MiB.
+var keyHints = curve.NewHintCache(1 << 18)
+
+// NonceHints takes the R of the signatures that this process will soon verify.
+var NonceHints = curve.NewHintCache(1 << 14)
 
 // verify checks, for each item, that 8·(s·B − k·A − R) is the identity.
 func (w *workspace) verify(items []Item, valid []bool) {
@@ -55,6 +62,7 @@ func (w *workspace) decode(items []Item, valid []bool) {
 		w.hasher.Append(item.Signature[:32], item.PublicKey[:], item.Message)
 		_, err := w.responses[i].SetCanonicalBytes(item.Signature[32:])
 		valid[i] = err == nil && curve.VarTimeIsStrictEncoding(&item.PublicKey)
+		keyHints.Prefetch(&item.PublicKey)
 		key, slot := negate(item.PublicKey), &slots[item.PublicKey[0]]
 		//guard:reject I1 TestKeysWithTheSameFirstByteStayDistinct only=encodings
 		if *slot == 0 || w.encodings[*slot] != key {
@@ -65,7 +73,10 @@ func (w *workspace) decode(items []Item, valid []bool) {
 	}
 	w.hasher.SumScalars(w.challenges[:n])
 	pointCount := n + w.keyCount
-	curve.VarTimeDecode(w.points[:pointCount], w.isOnCurve[:pointCount], w.encodings[:pointCount])
+	NonceHints.Load(w.hints[:n], w.encodings[:n])
+	keyHints.Load(w.hints[n:pointCount], w.encodings[n:pointCount])
+	curve.VarTimeDecodeWithHints(w.points[:pointCount], w.isOnCurve[:pointCount], w.encodings[:pointCount], w.hints[:pointCount])
+	keyHints.Store(w.hints[n:pointCount], w.encodings[n:pointCount])
 	for i := range valid {
 		valid[i] = valid[i] && w.isOnCurve[i] && w.isOnCurve[w.keyIndexes[i]]
 	}
@@ -121,11 +132,15 @@ func (w *workspace) deriveWeights(weights []curve.Scalar, items []Item) {
 		w.transcript = append(append(w.transcript, w.challenges[i].Bytes()...), items[i].Signature[32:]...)
 	}
 	seed := sha256.Sum256(w.transcript)
+	var pair [sha256.Size]byte
 	for i := range weights {
 		const topByte = curve.ShortScalarBits / 8
-		weight := sha256.Sum256(binary.LittleEndian.AppendUint16(append(make([]byte, 0, 34), seed[:]...), uint16(i)))
+		if i%2 == 0 {
+			pair = sha256.Sum256(binary.LittleEndian.AppendUint16(append(make([]byte, 0, 34), seed[:]...), uint16(i)))
+		}
+		var weight [32]byte
+		copy(weight[:topByte+1], pair[i%2*(topByte+1):])
 		weight[topByte] &= 1<<(curve.ShortScalarBits%8) - 1
-		clear(weight[topByte+1:])
 		_, _ = weights[i].SetCanonicalBytes(weight[:]) // a short scalar is below the group order
 	}
 }
