@@ -82,6 +82,9 @@ func (p *Participant) applyToDisk(approvals []*SignedPlan, copyDirectories []str
 	if err != nil {
 		return result, err
 	}
+	if len(copies) > 0 && !slices.ContainsFunc(copies, func(copied Store) bool { return len(copied.ListShards()) > 0 }) {
+		return result, fmt.Errorf("%s holds no replica: expected a copy of a data_dir", copyDirectories[0])
+	}
 	return p.applyPlans(store, quarantined, copies, approvals[0].Plans, plans)
 }
 

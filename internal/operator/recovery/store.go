@@ -166,9 +166,6 @@ func (s *storeSet) openCopies(mode storage.OpenMode, quarantineNames ...string) 
 			copies = append(copies, copied)
 		}
 	}
-	if len(copies) > 0 && !slices.ContainsFunc(copies, func(copied Store) bool { return len(copied.ListShards()) > 0 }) {
-		return nil, fmt.Errorf("%s holds no replica: expected a copy of a data_dir", s.copyDirectories[0])
-	}
 	return copies, nil
 }
 
