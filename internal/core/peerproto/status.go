@@ -66,8 +66,6 @@ type NodeStatus struct {
 	IsStopping bool
 	// IsDraining says that the sender is handing its replicas to its operator's other nodes.
 	IsDraining bool
-	// IsMissingHistory says that the sender's store may lack history segments of its replicas.
-	IsMissingHistory bool
 	// Banned holds the operators that the sender has banned. Only its operator's other nodes adopt them.
 	Banned cluster.OperatorSet
 	// BanEpoch is the key epoch whose operators Banned names.
@@ -105,6 +103,8 @@ type ShardStatus struct {
 	IsReplaced bool
 	// IsDamaged says that the replica has damage that is not repaired yet, so some reads would fail under its leadership.
 	IsDamaged bool
+	// IsMissingHistory says that the sender's store may lack history segments of the replica.
+	IsMissingHistory bool
 	// AbsentSegments is the sender's history.Status.AbsentDigest.
 	AbsentSegments uint64
 	// Accused holds the operators that, as leaders, have let work become overdue: see package watchdog.
@@ -139,7 +139,6 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	for _, hash := range m.ReadySuccessors {
 		data = append(data, hash[:]...)
 	}
-	data = codec.AppendBool(data, m.IsMissingHistory)
 	data = binary.AppendUvarint(data, uint64(len(m.LostShards)))
 	for _, id := range m.LostShards {
 		data = binary.AppendUvarint(data, uint64(id))
@@ -151,6 +150,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 		}
 		data = append(codec.AppendBool(codec.AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
 		data = binary.AppendUvarint(codec.AppendBool(append(data, byte(shard.Accused)), shard.IsDamaged), shard.AbsentSegments)
+		data = codec.AppendBool(data, shard.IsMissingHistory)
 	}
 	return data
 }
@@ -186,7 +186,6 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 			return
 		}
 	}
-	m.IsMissingHistory = decoder.ReadBool()
 	for range decoder.ReadCount(1) {
 		if m.LostShards = append(m.LostShards, readUint16[cluster.Shard](decoder)); len(m.LostShards) > cluster.MaxShardCount {
 			decoder.Fail("too many lost shards")
@@ -211,7 +210,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 		shard.IsCaughtUp, shard.IsReplaced = decoder.ReadBool(), decoder.ReadBool()
 		decoder.ReadFixed(shard.VoterNumbers[:])
 		shard.Accused, shard.IsDamaged = cluster.OperatorSet(decoder.ReadUint8()), decoder.ReadBool()
-		shard.AbsentSegments = decoder.ReadUvarint()
+		shard.AbsentSegments, shard.IsMissingHistory = decoder.ReadUvarint(), decoder.ReadBool()
 	}
 }
 

@@ -75,7 +75,7 @@ func (s *Set) IsSiblingMissingHistory() bool {
 				return false
 			}
 			reported := view.FindShardStatus(peer.ID, shard.id)
-			return reported != nil && reported.IsCaughtUp && !reported.IsReplaced && !peer.Status.IsMissingHistory
+			return reported != nil && reported.IsCaughtUp && !reported.IsReplaced && !reported.IsMissingHistory
 		})
 	})
 }

@@ -207,11 +207,10 @@ func (s *Set) broadcastStatus() {
 		if !status.IsHosted || status.IsRemoved {
 			continue
 		}
-		own.IsMissingHistory = own.IsMissingHistory || !status.History.IsComplete()
 		reported := peerproto.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(), Accused: status.Accused,
 			IsReplaced: status.IsReplaced, IsDamaged: status.IsDamaged, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
-			AbsentSegments: uint64(status.History.AbsentDigest),
+			IsMissingHistory: !status.History.IsComplete(), AbsentSegments: uint64(status.History.AbsentDigest),
 		}
 		for i, voter := range status.Voters {
 			reported.VoterNumbers[i] = voter.Number()

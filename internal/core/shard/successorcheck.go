@@ -160,7 +160,8 @@ func (s *Set) checkNoPeerHasHistory(id cluster.Shard, own history.Status, depart
 	for _, peer := range view.Peers {
 		replica := view.FindShardStatus(peer.ID, id)
 		isCaughtUp := replica != nil && replica.IsCaughtUp
-		if isCaughtUp && peer.ID != s.config.Self && !peer.Status.IsMissingHistory {
+		//guard:reject K7 sim.TestLostSegmentOfAnotherShardSkipsNoCheckOfTheHistory only=IsMissingHistory
+		if isCaughtUp && peer.ID != s.config.Self && !replica.IsMissingHistory {
 			return fmt.Errorf("shard %d: node %s may lack history segments that node %s has: wait until it has copied them, or check its history_url", id, s.config.Self, peer.ID)
 		}
 		if isCaughtUp && own.HasAllSegmentsOf(history.SetDigest(replica.AbsentSegments)) {

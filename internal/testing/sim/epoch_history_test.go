@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
@@ -44,8 +42,7 @@ func (n *node) deleteSegments(id cluster.Shard) {
 	}
 }
 
-// Operators 1 and 2 cannot copy the segments of shard 0, so only two continuing operators have them. A node reports
-// IsMissingHistory for all its shards together.
+// Operators 1 and 2 cannot copy the segments of shard 0, so only two continuing operators have them.
 func TestLostSegmentOfAnotherShardSkipsNoCheckOfTheHistory(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -82,15 +79,7 @@ func TestLostSegmentOfAnotherShardSkipsNoCheckOfTheHistory(t *testing.T) {
 			s.require(!s.nodes[0].getStatus(0).History.IsComplete() && !s.nodes[1].getStatus(0).History.IsComplete(), "operator 1 or 2 has the segments of shard 0")
 			s.submitProposal(s.draftAbandoningProposal("rrrrn"))
 			s.runFor(3 * time.Second)
-			var violation error
-			if s.findNewestChain().GetNewest().Epoch > 0 {
-				violation = errors.New("the replacement has a certificate, although only two continuing operators have the segments of shard 0")
-			}
-			if isOtherShardLost {
-				knownbug.ExpectFailure(t, violation)
-			} else {
-				s.require(violation == nil, "%v", violation)
-			}
+			s.require(s.findNewestChain().GetNewest().Epoch == 0, "the replacement has a certificate, although only two continuing operators have the segments of shard 0")
 			s.nodes[0].rewrite, s.nodes[1].rewrite = nil, nil
 			s.waitForSwitch(1)
 		})
