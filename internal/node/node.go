@@ -161,7 +161,13 @@ func (n *Node) run(ctx context.Context, options Options) (err error) {
 	if err := ClaimDataDirectory(settings, n.store, n.keyring.Credentials); err != nil {
 		return err
 	}
-	n.shares = sharecache.Open(filepath.Join(settings.DataDir, "share-cache"), n.keyring.Credentials.FindFirstKeyEpoch(), n.logger)
+	shareDirectory := filepath.Join(settings.DataDir, "share-cache")
+	if len(n.store.ListShards()) == 0 { // The previous store may have halted with dealings that a known recovery has replaced.
+		if err := os.RemoveAll(shareDirectory); err != nil {
+			return err
+		}
+	}
+	n.shares = sharecache.Open(shareDirectory, n.keyring.Credentials.FindFirstKeyEpoch(), n.logger)
 	defer func() { err = errors.Join(err, n.shares.Close()) }()
 	if err := n.buildCore(options); err != nil {
 		return err

@@ -65,6 +65,8 @@ type ShareCache interface {
 	// ReadShares returns the shares that were last written for key, or nil.
 	ReadShares(key *ShareKey) []group.Scalar
 	WriteShares(key *ShareKey, shares []group.Scalar)
+	// ObserveRecovery drops all shares, unless it has had recoveryTime before.
+	ObserveRecovery(recoveryTime uint64) (isNew bool)
 }
 
 // Keyring decrypts this operator's key shares and mask seeds from the ledger's batches and caches them. It is safe for concurrent use.
@@ -81,6 +83,14 @@ func NewKeyring(files *secrets.Store) *Keyring {
 	cache, _ := lru.New[sharingID, []group.Scalar](maxCachedBatches) // fails only for a size below 1
 	seeds, _ := lru.New[sharingID, *mask.Seeds](maxCachedSeedBatches)
 	return &Keyring{files: files, cache: cache, seeds: seeds}
+}
+
+// ObserveRecovery takes the time of the latest recovery on a shard's log. That can replace a generation's dealings by others with
+// the same root, so no share from before it may be used.
+func (k *Keyring) ObserveRecovery(recoveryTime uint64) {
+	if k.Disk != nil && k.Disk.ObserveRecovery(recoveryTime) {
+		k.cache.Purge()
+	}
 }
 
 // GetCachedShares returns the shares of batch from memory or from k.Disk, or nil. batch need not hold its dealings.

@@ -3,7 +3,6 @@ package keygen
 import (
 	"crypto/ecdh"
 	"crypto/ed25519"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -22,7 +21,6 @@ import (
 	"github.com/cuvane/cuvane/internal/crypto/dkg"
 	"github.com/cuvane/cuvane/internal/crypto/dkg/dkgtest"
 	"github.com/cuvane/cuvane/internal/crypto/group"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
 func must[T any](value T, err error) T {
@@ -197,6 +195,11 @@ func (c memoryShareCache) ReadShares(key *ShareKey) []group.Scalar { return c[ke
 
 func (c memoryShareCache) WriteShares(key *ShareKey, shares []group.Scalar) { c[key.Sharing] = shares }
 
+func (c memoryShareCache) ObserveRecovery(uint64) bool {
+	clear(c)
+	return true
+}
+
 func TestStoredSharesServeOnlyConfirmedBatches(t *testing.T) {
 	f, disk := newFixture(), memoryShareCache{}
 	restartKeyring := func() *Keyring {
@@ -230,6 +233,7 @@ func TestStoredSharesOfReplacedDealingsAreNotUsed(t *testing.T) {
 		})
 		batch, keyring := must(f.GetKeyBatch(1)), newTestKeyring(1)
 		keyring.Disk = disk
+		keyring.ObserveRecovery(uint64(lastDealerSeed))
 		return must(keyring.LoadShares(batch)), must(newTestKeyring(1).LoadShares(batch)), batch.Root
 	}
 	lostShares, _, lostRoot := loadShares(0)
@@ -237,9 +241,7 @@ func TestStoredSharesOfReplacedDealingsAreNotUsed(t *testing.T) {
 	if root != lostRoot || slices.Equal(dealt, lostShares) {
 		t.Fatal("the second dealings have another root, or the same shares")
 	}
-	var violation error
 	if !slices.Equal(shares, dealt) {
-		violation = errors.New("a restarted keyring has the shares of the lost dealings")
+		t.Error("a restarted keyring has the shares of the lost dealings")
 	}
-	knownbug.ExpectFailure(t, violation)
 }

@@ -282,7 +282,9 @@ func (s *Shard) Run() error {
 		status = s.standby.getStatus()
 	}
 	status.IsDamaged, status.Download = s.isDamaged, s.getDownloadStatus()
-	s.recoveryTime.Store(status.RecoveryTime)
+	if s.recoveryTime.Swap(status.RecoveryTime) != status.RecoveryTime && status.RecoveryTime != 0 {
+		s.set.signer.Keyring.ObserveRecovery(status.RecoveryTime)
+	}
 	if s.leader.Swap(uint32(status.Leader)) != uint32(status.Leader) {
 		s.set.isStatusStale.Store(true)
 		s.set.config.Driver.HandleLeaderChange()

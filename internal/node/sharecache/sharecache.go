@@ -2,7 +2,7 @@
 //
 // It has one append-only file for each key epoch. A record is an 8-byte name, a 2-byte length, and the shares of one batch under
 // AES-GCM. The key derives from the key file that decrypts the dealings, so the cache reveals nothing that the log does not.
-// The ledger can replace every record, so nothing is synced, and each error counts as a miss.
+// The ledger can replace every record, so no record is synced, and each error counts as a miss.
 package sharecache
 
 import (
@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -153,6 +154,32 @@ func newCipher(key *keygen.ShareKey) cipher.AEAD {
 	block, _ := aes.NewCipher(secret)
 	aead, _ := cipher.NewGCMWithRandomNonce(block)
 	return aead
+}
+
+// ObserveRecovery implements keygen.ShareCache. An empty file records recoveryTime, once the records are durably gone.
+func (c *Cache) ObserveRecovery(recoveryTime uint64) (isNew bool) {
+	marker := filepath.Join(c.directory, fmt.Sprint("recovery-", recoveryTime))
+	if _, err := os.Stat(marker); err == nil {
+		return false
+	}
+	c.appendMutex.Lock()
+	defer c.appendMutex.Unlock()
+	err := os.MkdirAll(c.directory, 0o700)
+	for _, f := range c.files {
+		if f.size == 0 {
+			continue
+		}
+		c.mutex.Lock()
+		clear(f.offsets)
+		c.mutex.Unlock()
+		//guard:effect I2 TestOnlyAnUnknownRecoveryDropsTheShares
+		f.size, err = 0, errors.Join(err, f.file.Truncate(0), f.file.Sync())
+	}
+	if err == nil {
+		err = os.WriteFile(marker, nil, 0o600)
+	}
+	c.reportError(err)
+	return true
 }
 
 // ReadShares implements keygen.ShareCache.

@@ -170,3 +170,23 @@ func BenchmarkReadShares(b *testing.B) {
 		cache.ReadShares(key)
 	}
 }
+
+func TestOnlyAnUnknownRecoveryDropsTheShares(t *testing.T) {
+	directory := t.TempDir()
+	key, shares := makeBatch(1)
+	for _, test := range []struct {
+		recoveryTime uint64
+		isKept       bool
+	}{{100, false}, {100, true}, {200, false}, {100, true}} {
+		cache := openCache(t, directory, 0)
+		cache.WriteShares(key, shares)
+		if cache.ObserveRecovery(test.recoveryTime) == test.isKept {
+			t.Errorf("%+v: ObserveRecovery returns the opposite", test)
+		}
+		for _, reader := range []*Cache{cache, openCache(t, directory, 0)} {
+			if isKept := reader.ReadShares(key) != nil; isKept != test.isKept {
+				t.Errorf("%+v: the cache has the shares: %t", test, isKept)
+			}
+		}
+	}
+}

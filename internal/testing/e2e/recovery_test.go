@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -150,6 +151,9 @@ func TestRecoveryOfThreeLostVoters(t *testing.T) {
 	f.reconcileBusinesses(api.LostPayment{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: api.Dollar})
 	f.expectLostPaymentsFailed("lost")
 	f.liftFreezes()
+	if markers := must(filepath.Glob(filepath.Join(f.nodes[0].DataDir, "share-cache", "recovery-*"))); len(markers) != 1 {
+		t.Errorf("a node that has run no apply has dropped its cached shares for %v, expected one recovery", markers)
+	}
 	f.expectLostPaymentsFailed("lost")
 	if payment := must(f.wallets[0].GetPayment(t.Context(), "refused", 0)); !payment.IsBeforeRecovery || payment.Status != api.StatusFailed {
 		t.Errorf("the refusal reads as %+v, expected an unknown outcome", payment)
