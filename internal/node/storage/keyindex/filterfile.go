@@ -36,14 +36,38 @@ func (r *run) getFilterPath() string {
 // finishFilterChecksum makes a valid filter file invalid for any other run. It covers r.fences, because a plain run has no FenceChecksum.
 func (r *run) finishFilterChecksum(checksum uint32) []byte {
 	var metadata []byte
-	for _, field := range append([]uint64{r.Number, uint64(r.RecordCount), uint64(r.PageCount), uint64(r.PagesChecksum)}, r.fences...) {
+	for _, field := range append([]uint64{r.Number, uint64(r.RecordCount), uint64(r.PageCount), uint64(cmp.Or(r.PagesChecksum, r.releasedChecksum.Load()))}, r.fences...) {
 		metadata = binary.LittleEndian.AppendUint64(metadata, field)
 	}
 	return binary.LittleEndian.AppendUint32(nil, storefs.UpdateChecksum(checksum, metadata))
 }
 
+// loadReleasedChecksum reads a run without a PagesChecksum once, and calls pause at intervals.
+func (r *run) loadReleasedChecksum(pause func() error) error {
+	//guard:require I3 TestFilterFileOfASimilarRunIsWrittenAgain only=PagesChecksum
+	if r.PagesChecksum != 0 || r.releasedChecksum.Load() != 0 {
+		return nil
+	}
+	var checksum uint32
+	buffer := make([]byte, filterBufferSize)
+	for offset, end := int64(0), r.getPageCount()*pageSize; offset < end; offset += filterBufferSize {
+		pages := buffer[:min(end-offset, filterBufferSize)]
+		if err := cmp.Or(r.readAt(pages, offset), pause()); err != nil {
+			return err
+		}
+		for page := range slices.Chunk(pages, pageSize) {
+			checksum = storefs.UpdateChecksum(checksum, page[pagePayloadSize:])
+		}
+	}
+	r.releasedChecksum.Store(checksum)
+	return nil
+}
+
 // loadRibbonFilter writes the filter file unless that is valid, and meanwhile calls pause at intervals. depth must be positive.
 func (r *run) loadRibbonFilter(ctx context.Context, depth int, pause func() error) (*ribbonFilter, error) {
+	if err := r.loadReleasedChecksum(pause); err != nil {
+		return nil, err
+	}
 	if filter, err := r.readFilterFile(depth); err == nil {
 		return filter, nil
 	}

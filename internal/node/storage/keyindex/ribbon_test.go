@@ -191,17 +191,24 @@ func TestDamagedFilterFileIsWrittenAgain(t *testing.T) {
 
 // Two operators' runs of one shard can have the same number, size and fences, and differ in a few keys.
 func TestFilterFileOfASimilarRunIsWrittenAgain(t *testing.T) {
-	f, other := newIndexFixture(t, 1<<20), newIndexFixture(t, 1<<20)
-	path := f.installRandomRecords(150).getFilterPath()
-	other.records = slices.Clone(f.records)
-	other.records[75].high++
-	other.installRecords()
-	other.completeMerges()
-	foreign, err := storefs.ReadFile(other.fileSystem, path)
-	mustSucceed(t, errors.Join(err, storefs.WriteFile(f.fileSystem, path, foreign)))
-	f.reopenIndex()
-	f.completeMerges()
-	f.checkLookup(f.records[75], true)
+	for _, isReleased := range []bool{false, true} {
+		f, other := newIndexFixture(t, 1<<20), newIndexFixture(t, 1<<20)
+		path := f.installRandomRecords(150).getFilterPath()
+		other.records = slices.Clone(f.records)
+		other.records[75].high++
+		if other.installRecords(); isReleased {
+			for _, fixture := range []*indexFixture{f, other} {
+				fixture.runList = bytes.ReplaceAll(fixture.runList, []byte("PagesChecksum"), []byte("UnknownField"))
+				fixture.reopenIndex()
+			}
+		}
+		other.completeMerges()
+		foreign, err := storefs.ReadFile(other.fileSystem, path)
+		mustSucceed(t, errors.Join(err, storefs.WriteFile(f.fileSystem, path, foreign)))
+		f.reopenIndex()
+		f.completeMerges()
+		f.checkLookup(f.records[75], true)
+	}
 }
 
 func TestFilterChecksumCoversTheFencesOfAPlainRun(t *testing.T) {

@@ -37,6 +37,8 @@ type run struct {
 	directory *runDirectory
 	// fences holds the high word of each group's first key.
 	fences []uint64
+	// releasedChecksum is zero, or stands for the PagesChecksum that a released run lacks.
+	releasedChecksum atomic.Uint32
 	// readerCount counts the lookups and snapshots that need the file.
 	readerCount atomic.Int64
 	// keptFile is nil until keepFile keeps a descriptor.
