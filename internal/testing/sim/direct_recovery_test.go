@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/alarm"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -117,4 +118,21 @@ func (r *repeatedRecoveryRun) forkWithoutDecision() {
 		appendDurably(stored, disk.LogWrite{Entries: entries, HardState: hardState})
 		r.runOnly(n) // Alone, it only applies its log.
 	}
+}
+
+// Only the plan's commands decide the round, and no dropped log has signed.
+func TestSourceOfAHarmlessForkCannotLeaveARoundUndecided(t *testing.T) {
+	runDirect(t, func(d *directScript) {
+		d.returnUnrecordedSignature()
+		d.monitor.references = nil
+		r := &repeatedRecoveryRun{scenario: d.scenario, dataDirectory: t.TempDir()}
+		r.forkWithoutDecision()
+		plan, source := r.applyPlan()
+		source.isDishonest = true
+		source.replaceEntry(plan.Index+1, nil)
+		r.startInOrder(r.nodes...)
+		r.runFor(2 * recoveryTimeout)
+		honest := cluster.AllOperators.Without(source.id.Operator())
+		d.require(r.listCaughtUp(honest) == 0 && r.hasAlarm(alarm.ReplicaFailed, r.listNodes(honest)...), "operators %v have joined the source, or none has an alarm", r.listCaughtUp(honest))
+	})
 }
