@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -59,7 +60,10 @@ func (n forwardingNetwork) CountQueuedBytes(to cluster.NodeID) int {
 	return n.node.transport.CountQueuedBytes(to, transport.LaneForward)
 }
 
-func (n forwardingNetwork) ListNodes() []transport.NodeInfo { return n.node.transport.ListNodes() }
+// ListNodes omits a node that was stopped after its drain, which neither a client nor an operator's command should wait for.
+func (n forwardingNetwork) ListNodes() []transport.NodeInfo {
+	return slices.DeleteFunc(n.node.transport.ListNodes(), func(info transport.NodeInfo) bool { return n.node.set.Peers.HasLeftDrained(info.ID) })
+}
 
 // linkHandler passes the transport's events to the core and to the server.
 type linkHandler struct{ node *Node }

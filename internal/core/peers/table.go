@@ -54,13 +54,15 @@ type Table struct {
 
 	mutex sync.Mutex
 	peers []Peer // ordered by ID
+	// drained holds the nodes that were draining, and had no replica left, when they disconnected.
+	drained map[cluster.NodeID]bool
 	// silentTicks holds the number of calls to Tick since each operator's latest status.
 	silentTicks [cluster.OperatorCount]uint64
 }
 
 // NewTable returns a table that knows no peer.
 func NewTable(self cluster.NodeID, shardCount int, clock Clock, network Network) *Table {
-	table := &Table{self: self, shardCount: shardCount, clock: clock, network: network}
+	table := &Table{self: self, shardCount: shardCount, clock: clock, network: network, drained: map[cluster.NodeID]bool{}}
 	table.view.Store(new(View))
 	table.Refresh()
 	return table
@@ -74,6 +76,7 @@ func findPeer(peers []Peer, id cluster.NodeID) (index int, found bool) {
 func (t *Table) HandleConnect(id cluster.NodeID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	delete(t.drained, id)
 	if index, found := findPeer(t.peers, id); !found {
 		t.peers = slices.Insert(t.peers, index, Peer{ID: id, Status: &peerproto.NodeStatus{}})
 	}
@@ -83,10 +86,19 @@ func (t *Table) HandleConnect(id cluster.NodeID) {
 func (t *Table) HandleDisconnect(id cluster.NodeID) {
 	t.mutex.Lock()
 	if index, found := findPeer(t.peers, id); found {
+		status := t.peers[index].Status
+		t.drained[id] = status.IsDraining && len(status.Shards) == 0
 		t.peers = slices.Delete(t.peers, index, index+1)
 	}
 	t.mutex.Unlock()
 	t.Refresh()
+}
+
+// HasLeftDrained reports whether the node id has disconnected after a complete drain, and has not returned.
+func (t *Table) HasLeftDrained(id cluster.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.drained[id]
 }
 
 // HandleStatus records the status of a connected peer.

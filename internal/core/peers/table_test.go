@@ -117,3 +117,18 @@ func TestNodeIsIsolatedWithoutAPathToAQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeWithoutReplicasLeavesDrained(t *testing.T) {
+	drained, draining, empty := getFirstNode(2), getFirstNode(3), getFirstNode(4)
+	table, _ := newTestTable(map[cluster.NodeID]*peerproto.NodeStatus{
+		drained: {IsDraining: true}, draining: {IsDraining: true, Shards: []peerproto.ShardStatus{{}}}, empty: {},
+	})
+	for id, expected := range map[cluster.NodeID]bool{drained: true, draining: false, empty: false} {
+		if table.HandleDisconnect(id); table.HasLeftDrained(id) != expected {
+			t.Errorf("HasLeftDrained(%s) = %t, expected %t", id, !expected, expected)
+		}
+	}
+	if table.HandleConnect(drained); table.HasLeftDrained(drained) {
+		t.Error("a node that has returned still counts as drained")
+	}
+}
