@@ -127,6 +127,7 @@ Earlier backups of data_dir become useless. Restart the node afterwards, to clea
 	loadOwnNode = addOwnNodeFlags(command, &options.OwnNode)
 	command.Flags().StringArrayVar(&options.DataBackups, "backup", nil, "the `directory` of a backup of data_dir; once for each of the operator's nodes")
 	command.Flags().BoolVar(&options.AbandonsLostShards, "abandon-lost-shards", false, "give up the wallets of the shards that a recovery has found no log of")
+	command.Flags().BoolVar(&options.IsVerifyOnly, "verify-only", false, "make every check and name the old key files, but delete nothing; for a read-only key directory")
 	requireFlags(command, "key-backup", "backup")
 	return command
 }

@@ -25,7 +25,9 @@ type EraseOptions struct {
 	DataBackups []string
 	// AbandonsLostShards accepts that a backup of a lost shard, if one is found later, no longer opens its wallets.
 	AbandonsLostShards bool
-	Logger             *slog.Logger
+	// IsVerifyOnly deletes nothing, for a key directory that is read-only.
+	IsVerifyOnly bool
+	Logger       *slog.Logger
 }
 
 // Erase deletes one node's key files of earlier epochs, unless a replica or a backup still needs them (K8).
@@ -39,8 +41,10 @@ func Erase(ctx context.Context, options *EraseOptions, output io.Writer) error {
 		return fmt.Errorf("nothing was erased, because a file beside key_file may hold an old key: correct the error, or destroy or move that file: %w",
 			errors.Join(keyring.Problems...))
 	}
-	if err := keyring.RemoveTemporaryFiles(); err != nil {
-		return fmt.Errorf("remove a temporary key file: %w", err)
+	if !options.IsVerifyOnly {
+		if err := keyring.RemoveTemporaryFiles(); err != nil {
+			return fmt.Errorf("remove a temporary key file: %w", err)
+		}
 	}
 	obsolete := keyring.ListObsoleteFiles()
 	if len(obsolete) == 0 {
@@ -62,8 +66,13 @@ func Erase(ctx context.Context, options *EraseOptions, output io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("nothing was erased: %w", err)
 	}
+	if options.IsVerifyOnly {
+		fmt.Fprintf(output, "The backups open every wallet (count %d). Nothing was erased. Destroy the keys in %q, with all copies and the earlier backups of data_dir.\n"+
+			"Then restart the node with the file of key epoch %d as key_file.\n", walletCount, obsolete, manifests.GetNewest().Epoch)
+		return nil
+	}
 	if err := keyring.RemoveObsoleteFiles(); err != nil {
-		return fmt.Errorf("the erasure is incomplete: %w; fix that and repeat it, and do not delete key_file, which may have the current key by now", err)
+		return fmt.Errorf("the erasure is incomplete: %w; fix that and repeat it, or pass --verify-only if the directory is read-only, and do not delete key_file, which may have the current key by now", err)
 	}
 	fmt.Fprintf(output, "The backups open every wallet (count %d). Erased the keys in %q; %s has that of key epoch %d.\n"+
 		"Restart the node, which has the old keys in its memory. Destroy all copies of them, and the earlier backups of data_dir.\n",

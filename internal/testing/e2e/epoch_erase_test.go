@@ -25,7 +25,7 @@ func (e *epochFiles) runErase(expectedCode int, expectedText string, index int, 
 		return contents
 	}
 	expected := readKeyFiles()
-	if expectedCode == 0 {
+	if expectedCode == 0 && !slices.Contains(arguments, "--verify-only") {
 		expected = []string{string(must(os.ReadFile(keyBackup)))}
 	}
 	if !slices.Contains(arguments, "--key-backup") {
@@ -70,7 +70,10 @@ func TestErasureLeavesWhatRestoresEveryDisk(t *testing.T) {
 	f.check(os.Remove(keyFile + ".9"))
 	f.check(f.Kill(5))
 	e.runErase(1, "node 5.1 is unreachable", 2)
+	e.runErase(1, "node 5.1 is unreachable", 2, "--verify-only")
 	f.startNodes(5)
+	waitForStep("epoch erase")
+	e.runErase(0, "Nothing was erased. Destroy the keys in", 2, "--verify-only")
 
 	stopLoad := f.startLoad()
 	for _, index := range all {
