@@ -93,7 +93,8 @@ func (c *Chain) callContract(p parameters) (any, error) {
 		From, To common.Address
 		Data     hexutil.Bytes
 	}
-	if err := p.decodeInto(&call); err != nil {
+	var block any
+	if err := p.decodeInto(&call, &block); err != nil {
 		return nil, err
 	}
 	if call.To == gasPriceOracle {
@@ -101,12 +102,12 @@ func (c *Chain) callContract(p parameters) (any, error) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	output, err := c.simulateCall(call.From, call.To, call.Data)
+	output, err := c.simulateCall(call.From, call.To, call.Data, parseBlock(fmt.Sprint(block)))
 	return hexutil.Bytes(output), err
 }
 
-// simulateCall requires mutex.
-func (c *Chain) simulateCall(sender, contract common.Address, input []byte) ([]byte, error) {
+// simulateCall requires mutex. Only balanceOf reads the state of an earlier block.
+func (c *Chain) simulateCall(sender, contract common.Address, input []byte, block int64) ([]byte, error) {
 	method, arguments, err := c.networks.base.decodeCall(contract, input)
 	if err != nil {
 		return nil, err
@@ -116,15 +117,15 @@ func (c *Chain) simulateCall(sender, contract common.Address, input []byte) ([]b
 	case "aggregate":
 		var outputs [][]byte
 		for _, call := range *abi.ConvertType(arguments[0], new([]aggregatedCall)).(*[]aggregatedCall) {
-			output, err := c.simulateCall(contract, call.Target, call.Input)
+			output, err := c.simulateCall(contract, call.Target, call.Input, block)
 			if err != nil {
 				return nil, err
 			}
 			outputs = append(outputs, output)
 		}
-		return method.Outputs.Pack(getCurrentBlock(), outputs)
+		return method.Outputs.Pack(block, outputs)
 	case "balanceOf":
-		result = uint64(c.balances[convertBaseAddress(owner)])
+		result = c.getBaseBalance(owner, block)
 	case "transfer":
 		result = arguments[1].(*big.Int).Cmp(new(big.Int).SetUint64(uint64(c.balances[convertBaseAddress(sender)]))) <= 0
 	case "authorizationState":

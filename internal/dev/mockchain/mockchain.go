@@ -123,6 +123,8 @@ func (c *Chain) Fund(owner api.Address, amount api.Amount) (api.Amount, error) {
 	defer c.mutex.Unlock()
 	if err = c.creditAccount(account, amount); err == nil && owner.Chain == api.ChainSolana {
 		c.recordDeposit(account, amount)
+	} else if err == nil {
+		c.recordBaseDeposit(account, amount)
 	}
 	return c.balances[account], err
 }

@@ -23,8 +23,8 @@ type history struct {
 	// tokenOwners maps a token account to its owner, for each owner whose address a call has named.
 	tokenOwners map[api.Address]solana.PublicKey
 	baseByID    map[common.Hash]*baseTransaction
-	// baseByNonce is keyed by the authorizer and the nonce of an authorization, as event topics.
-	baseByNonce map[[2]common.Hash]*baseTransaction
+	// baseLogs has USDC's events in order. Fund emits a Transfer from the zero address.
+	baseLogs []baseLog
 	// accountNonces holds a lower bound of each Base account's next nonce.
 	accountNonces map[common.Address]uint64
 }
@@ -32,7 +32,7 @@ type history struct {
 func newHistory() history {
 	return history{
 		map[solana.Signature]*solanaTransaction{}, map[api.Address][]*solanaTransaction{}, map[api.Address]solana.PublicKey{},
-		map[common.Hash]*baseTransaction{}, map[[2]common.Hash]*baseTransaction{}, map[common.Address]uint64{},
+		map[common.Hash]*baseTransaction{}, nil, map[common.Address]uint64{},
 	}
 }
 

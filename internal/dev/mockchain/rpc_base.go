@@ -23,6 +23,7 @@ type baseLog struct {
 	Data            hexutil.Bytes  `json:"data"`
 	LogIndex        hexutil.Uint   `json:"logIndex"`
 	TransactionHash common.Hash    `json:"transactionHash"`
+	BlockNumber     hexutil.Uint64 `json:"blockNumber"`
 }
 
 // baseTransaction has the fields of both a transaction and its receipt.
@@ -39,8 +40,11 @@ func newBaseTransaction(hash common.Hash, input []byte) *baseTransaction {
 	return &baseTransaction{Hash: hash, BlockNumber: hexutil.Uint64(getCurrentBlock()), Status: 1, Input: input}
 }
 
-func (t *baseTransaction) addLog(address common.Address, data []byte, topics ...common.Hash) {
-	t.Logs = append(t.Logs, baseLog{address, topics, data, hexutil.Uint(len(t.Logs)), t.Hash})
+// addLog requires mutex. A batch that lasts into the next block moves there, so that the logs stay in order.
+func (c *Chain) addLog(t *baseTransaction, data []byte, topics ...common.Hash) {
+	t.BlockNumber = hexutil.Uint64(getCurrentBlock())
+	log := baseLog{c.networks.base.token, topics, data, hexutil.Uint(len(t.Logs)), t.Hash, t.BlockNumber}
+	t.Logs, c.history.baseLogs = append(t.Logs, log), append(c.history.baseLogs, log)
 }
 
 func (c *Chain) listBaseMethods() map[string]rpcMethod {
@@ -54,18 +58,22 @@ func (c *Chain) listBaseMethods() map[string]rpcMethod {
 		"eth_getTransactionReceipt": getTransaction,
 		"eth_getTransactionCount":   newReadMethod(c, func(sender common.Address) any { return hexutil.Uint64(c.getAccountNonce(sender)) }),
 		"eth_getBlockByNumber":      newReadMethod(c, describeBlock),
-		"eth_getLogs":               newReadMethod(c, c.findAuthorizationLogs),
+		"eth_getLogs":               newReadMethod(c, c.findLogs),
 		"eth_call":                  c.callContract,
 		"eth_sendRawTransaction":    c.sendBatch,
 	}
 }
 
-// describeBlock takes every tag for the latest block.
-func describeBlock(numberOrTag string) any {
-	number, err := hexutil.DecodeUint64(numberOrTag)
-	if err != nil {
-		number = uint64(getCurrentBlock())
+// parseBlock takes every tag for the latest block.
+func parseBlock(numberOrTag string) int64 {
+	if number, err := hexutil.DecodeUint64(numberOrTag); err == nil {
+		return int64(number)
 	}
+	return getCurrentBlock()
+}
+
+func describeBlock(numberOrTag string) any {
+	number := parseBlock(numberOrTag)
 	return object{"number": hexutil.Uint64(number), "timestamp": hexutil.Uint64(number), "baseFeePerGas": hexutil.Uint64(1)}
 }
 
@@ -77,15 +85,6 @@ func (c *Chain) getAccountNonce(sender common.Address) uint64 {
 	return c.history.accountNonces[sender]
 }
 
-// findAuthorizationLogs answers only a filter with all topics of AuthorizationUsed.
-func (c *Chain) findAuthorizationLogs(filter struct{ Topics [3]common.Hash }) any {
-	logs := []baseLog{}
-	if executed := c.history.baseByNonce[[2]common.Hash(filter.Topics[1:])]; executed != nil {
-		logs = append(logs, executed.Logs...)
-	}
-	return slices.DeleteFunc(logs, func(log baseLog) bool { return !slices.Equal(log.Topics, filter.Topics[:]) })
-}
-
 // recordBaseTransfer adds the events of an executed submission to batch or, if that is nil, to a transaction of
 // its own. It requires mutex.
 func (c *Chain) recordBaseTransfer(decoded transfer, submission chainapi.SignedTransaction, batch *baseTransaction) {
@@ -95,10 +94,9 @@ func (c *Chain) recordBaseTransfer(decoded transfer, submission chainapi.SignedT
 		c.history.baseByID[executed.Hash] = executed
 	}
 	if message.sender != nil {
-		executed.addLog(c.networks.base.token, nil, authorizationUsedTopic, from, message.authorizationNonce)
-		c.history.baseByNonce[[2]common.Hash{from, message.authorizationNonce}] = executed
+		c.addLog(executed, nil, authorizationUsedTopic, from, message.authorizationNonce)
 	}
-	executed.addLog(c.networks.base.token, encodeWord(message.amount), transferTopic, from, common.BytesToHash(message.payee[:]))
+	c.addLog(executed, encodeWord(message.amount), transferTopic, from, common.BytesToHash(message.payee[:]))
 }
 
 // wrapSubmission returns the transaction that carries a submission. That of an authorization has only its

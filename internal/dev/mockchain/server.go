@@ -19,7 +19,7 @@ const maxBodySize = 16 << 10
 //	GET  /v1/blockhash                                         {blockhash}, new on each call
 //	POST /v1/transactions        {chain?, message, signature}  Receipt
 //	GET  /v1/violations                                        Violations
-//	POST /solana, /base          JSON-RPC, as far as a relay and `cuvane settlement` need it
+//	POST /solana, /base          JSON-RPC, as far as a relay and the command line need it
 //	any  /seller                 a sample x402 seller
 func NewHandler(c *Chain) http.Handler {
 	mux := http.NewServeMux()

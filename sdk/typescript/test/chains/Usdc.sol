@@ -11,7 +11,10 @@ contract Usdc {
     mapping(address => bool) private isBlocked;
 
     function setBalance(address owner, uint256 balance) external {
+        uint256 previous = balanceOf[owner];
         balanceOf[owner] = balance;
+        if (balance >= previous) emit Transfer(address(0), owner, balance - previous);
+        else emit Transfer(owner, address(0), previous - balance);
     }
 
     function blockAccount(address owner) external {

@@ -29,6 +29,8 @@ interface ExecutedTransaction {
   slot: number;
   accounts: string[];
   meta: object;
+  /** The results of getAccountInfo for `accounts` before the transaction. */
+  previousInfos?: unknown[];
 }
 
 interface Balances {
@@ -71,6 +73,8 @@ class Validator {
         (key: string) => this.#addContext(read(key)),
       ]),
     ),
+    getMultipleAccounts: (keys: string[], options?: { commitment?: string }) =>
+      this.#getAccounts(keys, options?.commitment === "finalized" ? this.#getFinalizedSlot() : this.#getSlot()),
     getGenesisHash: () => MAINNET_GENESIS_HASH,
     getFirstAvailableBlock: () => 0,
     getRecentPrioritizationFees: () => [{ slot: this.#getSlot(), prioritizationFee: 50_000 }],
@@ -112,6 +116,19 @@ class Validator {
     return { context: { slot: this.#getSlot() }, value };
   }
 
+  #getAccountInfo(key: string): unknown {
+    return this.solana.accountMethods.getAccountInfo?.(key);
+  }
+
+  #getAccounts(keys: string[], slot: number): object {
+    const later = [...this.#transactions.values()].filter((executed) => executed.slot > slot);
+    const value = keys.map((key) => {
+      const next = later.find(({ accounts }) => accounts.includes(key));
+      return next?.previousInfos ? next.previousInfos[next.accounts.indexOf(key)] : this.#getAccountInfo(key);
+    });
+    return { context: { slot }, value };
+  }
+
   #issueBlockhash(): object {
     const slot = this.#getSlot();
     this.#slotByBlockhash.set(deriveBlockhash(slot), slot - countRunQueueSlots());
@@ -139,8 +156,10 @@ class Validator {
     const simulation = this.solana.svm.simulateTransaction(transaction);
     if (simulation instanceof FailedTransactionMetadata) throw new Error(simulation.toString());
     const [accounts, before] = [message.staticAccounts, this.#readBalances(message.staticAccounts)];
+    const previousInfos = accounts.map((key) => this.#getAccountInfo(key));
     this.solana.executeTransaction(transaction);
-    this.#transactions.set(id, { encoded, slot, accounts, meta: describeChange(before, this.#readBalances(accounts)) });
+    const meta = describeChange(before, this.#readBalances(accounts));
+    this.#transactions.set(id, { encoded, slot, accounts, meta, previousInfos });
     return id;
   }
 
