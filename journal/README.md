@@ -65,6 +65,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Unlisted payees and agent limits](scoped-caps.md)
 - [Caps that wallets share](shared-caps.md)
 - [Internal transfers](internal-transfers.md)
+- [Top-ups and statements](treasury-and-statements.md)
 - [Proof that admins hold their keys](admin-lockout.md)
 - [Ordering people's decisions without clocks](compare-and-swap.md)
 - [Who knows whether another copy took effect](copies-of-a-request.md)

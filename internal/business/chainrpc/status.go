@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/cuvane/cuvane/api"
 )
 
 // MaxConfirmationAge is how long after its signature a Solana transaction may still be confirmed: up to 90 s
@@ -33,6 +37,23 @@ func (c *Client) FetchSignatureStatus(ctx context.Context, transactionID string,
 			len(result.Value), result.Context.Slot, minimumSlot, ErrNoResult)
 	}
 	return result.Value[0], nil
+}
+
+// FetchTransactionBlock returns the number of the block or slot that has a transaction, or an error if the server knows none.
+func (c *Client) FetchTransactionBlock(ctx context.Context, chain api.Chain, transactionID string) (uint64, error) {
+	if chain == api.ChainBase {
+		receipt, err := CallOptional[struct{ BlockNumber *hexutil.Uint64 }](ctx, c, "eth_getTransactionReceipt", transactionID)
+		if err != nil {
+			return 0, err
+		} else if receipt != nil && receipt.BlockNumber != nil {
+			return uint64(*receipt.BlockNumber), nil
+		}
+	} else if status, err := c.FetchSignatureStatus(ctx, transactionID, 0); err != nil {
+		return 0, err
+	} else if status != nil {
+		return status.Slot, nil
+	}
+	return 0, fmt.Errorf("the RPC server has transaction %s in no block", transactionID)
 }
 
 // WaitForConfirmation returns once a Solana transaction is in a confirmed block, after inclusionTimeout, or

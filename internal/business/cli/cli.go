@@ -30,6 +30,7 @@ func Register(root *cobra.Command) {
 			newPayCommand(), newFetchCommand(), newShowCommand(), newListCommand(), newExportCommand(), newSettlementCommand(), newEventsCommand(), newNotifyCommand(), newAuditCommand(),
 			newApproveCommand(), newRejectCommand(), newRetractCommand(), newCancelCommand(), newWithdrawCommand(), newConsoleCommand(), newMCPCommand(),
 		}},
+		{"Finance:", []*cobra.Command{newTreasuryCommand(), newStatementCommand()}},
 	}
 	for _, group := range groups {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})

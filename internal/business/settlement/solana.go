@@ -94,20 +94,14 @@ func (c *solanaChecker) checkTransfer(ctx context.Context, transfer *Transfer) (
 	if c.startTime < transfer.Payment.DecidedAt.Add(clockMargin).Unix() {
 		return newResult(Open, "the server's finalized block is less than %s after the signature", clockMargin), nil
 	}
-	validity, err := chainrpc.Call[struct {
-		Context struct{ Slot uint64 }
-		Value   *bool
-	}](ctx, c.rpc, "isBlockhashValid", transfer.blockhash, solanaOptions{Commitment: "finalized", MinContextSlot: finalizedSlot})
-	switch {
-	case err != nil:
+	hasExpired, finalizedSlot, err := checkBlockhashExpiry(ctx, c.rpc, transfer.blockhash, finalizedSlot)
+	if err != nil {
 		return Result{}, err
-	case validity.Value == nil || validity.Context.Slot < finalizedSlot:
-		return newResult(Unknown, "isBlockhashValid gave no value for slot %d or later", finalizedSlot), nil
-	case *validity.Value:
+	}
+	if !hasExpired {
 		return newResult(Open, "blockhash %s is still valid", transfer.blockhash), nil
 	}
 	// The transaction may have been finalized since the first search.
-	finalizedSlot = validity.Context.Slot
 	if result, err := history.findTransfer(ctx, transfer, finalizedSlot); err != nil || result != (Result{}) {
 		return result, err
 	}

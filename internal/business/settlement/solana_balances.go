@@ -57,7 +57,7 @@ func (m *transactionMeta) selectAccount(transaction *solana.Transaction, account
 
 func (h *accountHistory) loadMeta(ctx context.Context, id string) (_ accountMeta, err error) {
 	if _, isLoaded := h.metaByID[id]; !isLoaded {
-		_, err = h.fetchTransaction(ctx, id)
+		_, err = h.fetchMessage(ctx, id)
 	}
 	return h.metaByID[id], err
 }

@@ -159,33 +159,40 @@ func (h *accountHistory) listNewerEntries(ctx context.Context, slot uint64) erro
 	}
 }
 
-// fetchTransaction also fills metaByID.
-func (h *accountHistory) fetchTransaction(ctx context.Context, id string) (*solana.Transaction, error) {
+// downloadTransaction returns a transaction's message, and what it did to the account. It changes nothing in h.
+func (h *accountHistory) downloadTransaction(ctx context.Context, id string) (message []byte, _ accountMeta, _ error) {
 	options := map[string]any{"commitment": "finalized", "encoding": "base64", "maxSupportedTransactionVersion": maxTransactionVersion}
 	answer, err := chainrpc.Call[struct {
 		Transaction solana.Data
 		Meta        transactionMeta
 	}](ctx, h.rpc, "getTransaction", id, options)
 	if err != nil {
-		return nil, err
+		return nil, accountMeta{}, err
 	}
 	transaction, err := solana.TransactionFromBytes(answer.Transaction.Content)
 	if err != nil {
-		return nil, fmt.Errorf("%w: decode transaction %s: %w", chainrpc.ErrNoResult, id, err)
+		return nil, accountMeta{}, fmt.Errorf("%w: decode transaction %s: %w", chainrpc.ErrNoResult, id, err)
 	}
-	h.metaByID[id] = answer.Meta.selectAccount(transaction, h.account)
-	return transaction, nil
+	if message, err = transaction.Message.MarshalBinary(); err != nil {
+		return nil, accountMeta{}, fmt.Errorf("encode the message of transaction %s: %w", id, err)
+	}
+	return message, answer.Meta.selectAccount(transaction, h.account), nil
+}
+
+// fetchMessage also fills metaByID.
+func (h *accountHistory) fetchMessage(ctx context.Context, id string) ([]byte, error) {
+	message, meta, err := h.downloadTransaction(ctx, id)
+	if err == nil {
+		h.metaByID[id] = meta
+	}
+	return message, err
 }
 
 func (h *accountHistory) readNextMessage(ctx context.Context) error {
 	id := h.unread[0].Signature
-	transaction, err := h.fetchTransaction(ctx, id)
+	message, err := h.fetchMessage(ctx, id)
 	if err != nil {
 		return err
-	}
-	message, err := transaction.Message.MarshalBinary()
-	if err != nil {
-		return fmt.Errorf("encode the message of transaction %s: %w", id, err)
 	}
 	h.resultByMessage[sha256.Sum256(message)], h.unread = h.resultByID[id], h.unread[1:]
 	return nil
