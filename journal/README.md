@@ -104,6 +104,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [Recovery and membership of a Raft replica](recovery.md)
 - [Recovery beside payments](recovery-load.md)
+- [A recovery names its source](recovery-source.md)
 - [Which unrecorded seals a recovery opens](recovery-unrecorded-seals.md)
 - [Verifying the payments of a copied state](verifying-a-copied-state.md)
 - [A recovery names what it lost, instead of guessing a time range](reconciliation-list.md)

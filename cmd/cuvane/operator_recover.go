@@ -132,7 +132,7 @@ func newRecoverApproveCommand() *cobra.Command {
 	allowedFiles := command.Flags().StringArray("allow-out-of-range", nil, "a report `file` whose term above 2^32 or future recovery time is true; repeatable")
 	allowsMissingReports := command.Flags().Bool("allow-missing-reports", false, "leave shards with three intact voters unfrozen, although nodes that are gone have no report")
 	requireFlags(command, "output")
-	const sourceUsage = "the `copy` to continue from, such as 4.1, or SHARD=COPY for one shard; required after a fork; repeatable"
+	const sourceUsage = "the `copy` to continue from, such as 4.1, or the longest of 4.1,5.1; SHARD=COPY or SHARD=none for one shard; required after a fork; repeatable"
 	return defineStepWithSources(command, sourceUsage, func(participant *recovery.Participant, paths []string) error {
 		var banned cluster.OperatorSet
 		for _, number := range *bannedNumbers {
@@ -234,7 +234,7 @@ func printPlans(output io.Writer, approval *recovery.SignedPlan) {
 		fmt.Fprintf(output, "Operators %v are not banned, because newcomers have taken their slots since the fork.\n", approval.Spared)
 	}
 	if len(approval.LostShards) > 0 {
-		fmt.Fprintf(output, "No report has a log of shards %v. They stay down.\n", approval.LostShards)
+		fmt.Fprintf(output, "No report has a log of shards %v, or their source is none. They stay down.\n", approval.LostShards)
 	}
 }
 

@@ -237,7 +237,7 @@ func (p *Participant) buildSourceWrite(source Store, plan *approvedPlan) (write 
 	// The node itself has written data that has an anchor, and copies the segments that it lacks once it runs.
 	//guard:reject I10 sim.TestSourceFromABackupHasNoForgedPolicy only=nil
 	if err := p.verifyCopiedState(source, plan.Shard); err != nil && (isRestored || !errors.Is(err, disk.ErrNotLoaded)) {
-		return write, err
+		return write, fmt.Errorf("cannot verify the source, for which approve can name another with --source %d=COPY, or %[1]d=%s: %w", plan.Shard, noSource, err)
 	}
 	if write, err = replica.BuildRecoveryWrite(p.getScope(plan.Shard), p.node, log, plan.convert(), plan.signatures); err != nil {
 		return write, err

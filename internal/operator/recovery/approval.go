@@ -194,6 +194,10 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 		if !isForked && len(proposed.selectMissedPlans(previousPlans)) == 0 && countVoters(logs[shard], proposed) >= cluster.Threshold {
 			continue
 		}
+		if p.Sources.ByShard[shard] == noSource {
+			approval.LostShards = append(approval.LostShards, shard)
+			continue
+		}
 		source := p.Sources.find(logs[shard])
 		//guard:reject I10 TestForkNeedsANamedSource
 		if isForked && source == nil {

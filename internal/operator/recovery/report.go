@@ -23,7 +23,7 @@ const (
 )
 
 // quarantineNamePattern keeps a name from leaving data_dir, and from holding control characters.
-var quarantineNamePattern = regexp.MustCompile(`^set-aside-[^/=\p{C}]*$`)
+var quarantineNamePattern = regexp.MustCompile(`^set-aside-[^/=,\p{C}]*$`)
 
 // Report describes the logs of one stopped node. Its operator signs it.
 type Report struct {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,10 +16,13 @@ import (
 // ErrSourceRequired matches the result of Approve if a shard has forked, and Participant.Sources names no copy of it.
 var ErrSourceRequired = errors.New("all operators must name the copy to continue from, with --source COPY or --source SHARD=COPY")
 
+// noSource gives up a shard for now, as if no report had a log of it.
+const noSource = "none"
+
 // Sources holds the copies that the operators have chosen. A copy's name is that of its node, such as "4.1". That of a quarantined
-// one continues with a slash and its directory.
+// one continues with a slash and its directory. A value may list the copies of one side of a fork, separated by commas.
 type Sources struct {
-	// Default applies to each shard of which that copy has a log, and that ByShard lacks.
+	// Default applies to each shard of which such a copy has a log, and that ByShard lacks.
 	Default string
 	ByShard map[cluster.Shard]string
 }
@@ -35,35 +39,38 @@ func ParseSources(values []string) (Sources, error) {
 		case hasShard && err == nil && name != "" && sources.ByShard[cluster.Shard(shard)] == "":
 			sources.ByShard[cluster.Shard(shard)] = name
 		default:
-			return Sources{}, fmt.Errorf("--source is %q: expected at most one COPY, such as 4.1, and one SHARD=COPY for each shard", value)
+			return Sources{}, fmt.Errorf("--source is %q: expected at most one COPY, such as 4.1 or 4.1,5.1, and one SHARD=COPY for each shard", value)
 		}
 	}
 	return sources, nil
 }
 
-// find returns the chosen one of a shard's logs, or nil.
-func (s Sources) find(logs []Log) *Log {
-	index := slices.IndexFunc(logs, func(log Log) bool { return log.getName() == cmp.Or(s.ByShard[log.Shard], s.Default) })
-	if index < 0 {
-		return nil
+// find returns the chosen one of a shard's logs that has applied the most, or nil.
+func (s Sources) find(logs []Log) (source *Log) {
+	getPosition := func(log *Log) []uint64 { return []uint64{log.getHead().Index, log.LastTerm, log.LastIndex} }
+	for i := range logs {
+		isChosen := slices.Contains(strings.Split(cmp.Or(s.ByShard[logs[i].Shard], s.Default), ","), logs[i].getName())
+		if isChosen && (source == nil || slices.Compare(getPosition(&logs[i]), getPosition(source)) > 0) {
+			source = &logs[i]
+		}
 	}
-	return &logs[index]
+	return source
 }
 
 // check returns an error if a name selects no log.
 func (s Sources) check(logs map[cluster.Shard][]Log) error {
-	for shard, name := range s.ByShard {
-		if s.find(logs[shard]) == nil {
-			return fmt.Errorf("--source is \"%d=%s\", but no report has that copy of that shard", shard, name)
+	hasUnknownName := func(value string, candidates []Log) bool {
+		return slices.ContainsFunc(strings.Split(value, ","), func(name string) bool {
+			return !slices.ContainsFunc(candidates, func(log Log) bool { return log.getName() == name })
+		})
+	}
+	for shard, value := range s.ByShard {
+		if value != noSource && hasUnknownName(value, logs[shard]) {
+			return fmt.Errorf("--source is \"%d=%s\", but no report has such a copy of that shard", shard, value)
 		}
 	}
-	for _, shardLogs := range logs {
-		if (Sources{Default: s.Default}).find(shardLogs) != nil {
-			return nil
-		}
-	}
-	if s.Default != "" {
-		return fmt.Errorf("--source is %q, but no report has a copy with that name", s.Default)
+	if s.Default != "" && hasUnknownName(s.Default, slices.Concat(slices.Collect(maps.Values(logs))...)) {
+		return fmt.Errorf("--source is %q, but no report has such a copy", s.Default)
 	}
 	return nil
 }

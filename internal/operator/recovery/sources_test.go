@@ -26,6 +26,24 @@ func TestForkNeedsANamedSource(t *testing.T) {
 	}
 }
 
+func TestSourceIsTheLongestCopyOfTheNamedSide(t *testing.T) {
+	const logs = "axxx axxx ay ayy"
+	p := newParticipants()
+	reports := inspectLogs(t, p, logs, inspectLogs(t, p, logs, nil))
+	p[0].Sources.Default = "3.1,4.1"
+	if plan := approve(t, p[0], reports...).Plans[0]; plan.GetSourceName() != "4.1" || strings.Join(plan.Fork.Kept, " ") != "3.1 4.1" {
+		t.Errorf("the plan continues from %s and keeps %v, expected 4.1 and both named copies", plan.GetSourceName(), plan.Fork.Kept)
+	}
+}
+
+func TestShardWithoutASourceStaysDown(t *testing.T) {
+	p := newParticipants()[0]
+	p.Sources.ByShard = map[cluster.Shard]string{1: noSource}
+	if approval := approve(t, p, newReport(p, 9, 9, 9)); len(approval.Plans) != 2 || !reflect.DeepEqual(approval.LostShards, []cluster.Shard{1}) {
+		t.Errorf("the plans are %+v and the lost shards %v, expected two plans and shard 1", approval.Plans, approval.LostShards)
+	}
+}
+
 // Its dropped side has only operator 5, which cannot have signed.
 func TestHarmlessForkFreezes(t *testing.T) {
 	p := newParticipants()
@@ -96,7 +114,7 @@ func TestApproveRejectsAFalseQuarantinedCopy(t *testing.T) {
 
 func TestSourceMustNameAReportedCopy(t *testing.T) {
 	p := newParticipants()
-	for _, value := range []string{"2.1", "1=1.1", "7=1.1", "0=1.1/set-aside-x"} {
+	for _, value := range []string{"2.1", "1=1.1", "7=1.1", "1.1,2.1", "0=1.1,", "none", "0=1.1/set-aside-x"} {
 		var err error
 		p[0].Sources, err = ParseSources([]string{value})
 		storagetest.MustSucceed(t, err)

@@ -34,7 +34,7 @@ func TestRecoveryReplacesTheOperatorThatForkedAllShards(t *testing.T) {
 		path := filepath.Join(filepath.Dir(must(config.Load(node.ConfigFile)).KeyFile), config.ChainFileName)
 		f.check(os.WriteFile(path, must(os.ReadFile(e.locateFile(config.ChainFileName))), 0o600))
 	}
-	approvals := f.approveForkRecovery("4.1", "includes the copies [4.1 5.1]")
+	approvals := f.approveForkRecovery("4.1,5.1", "includes the copies [4.1 5.1]")
 	for index := 2; index <= 5; index++ {
 		f.runRecoveryStep(0, "were set aside", "apply", index, approvals...)
 	}

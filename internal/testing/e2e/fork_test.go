@@ -117,7 +117,7 @@ func TestRecoveryOfAForkThatSignedOnBothSides(t *testing.T) {
 				}
 			}, func() { f.payMany(10 * shardCount) })
 
-			approvals := f.approveForkRecovery("4.1", "includes the copies [4.1 5.1]")
+			approvals := f.approveForkRecovery("4.1,5.1", "includes the copies [4.1 5.1]")
 			for _, index := range []int{2, 3} {
 				arguments := approvals
 				if copied := f.getPath(fmt.Sprint("copy-", index)); isArchived {
@@ -161,7 +161,7 @@ func TestRecoveryOfAForkThatSignedOnOneSide(t *testing.T) {
 		}
 	})
 	stoppedAt := time.Now()
-	approvals := f.approveForkRecovery("3.1", "includes the copies [2.1 3.1 4.1]")
+	approvals := f.approveForkRecovery("2.1,3.1,4.1", "includes the copies [2.1 3.1 4.1]")
 	for index := 2; index <= 5; index++ {
 		f.runRecoveryStep(0, "were set aside", "apply", index, approvals...)
 	}
