@@ -38,6 +38,7 @@ type totalLimit struct {
 
 var (
 	listedPayeesLimit = &totalLimit{MaxListedPayees, "payee_lists hold too many addresses in all: expected at most %d"}
+	offsetsLimit      = &totalLimit{MaxOffsets, "payments have too many offsets in all: expected at most %d in one part"}
 	creationLimit     = &totalLimit{
 		MaxItemsPerCreation, "wallets have too many payees and agents in all: expected at most %d; split the request, or share payee_lists",
 	}
@@ -56,6 +57,7 @@ var requestItemLimits = map[string]itemLimit{
 	"approvals":    {maxLength: MaxApprovalTiers},
 	"wallets":      {maxLength: MaxWalletsPerRequest},
 	"payments":     {maxLength: MaxLostPayments},
+	"offsets":      {total: offsetsLimit},
 	"add":          {maxLength: MaxDeniedPayeesPerChange},
 	"remove":       {maxLength: MaxDeniedPayeesPerChange},
 	"agents":       {maxLength: MaxAgents, total: creationLimit},

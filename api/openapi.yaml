@@ -672,6 +672,28 @@ paths:
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
         4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/unreconciled:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listUnreconciled
+      tags: [businesses]
+      summary: List the payments that were open or reported at a recovery, until the next complete reconciliation (admins and readers)
+      parameters: [$ref: "#/components/parameters/cursor", $ref: "#/components/parameters/limit"]
+      responses:
+        "200":
+          description: A page of lines without `offsets`. One without `transaction_id` stands for any transaction of its request ID.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items]
+                properties:
+                  items: {type: array, items: {$ref: "#/components/schemas/LostPayment"}}
+                  next_cursor: {$ref: "#/components/schemas/Cursor"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
   /v1/businesses/{business}/reconciliations:
     parameters:
       - $ref: "#/components/parameters/business"
@@ -680,9 +702,9 @@ paths:
       tags: [businesses]
       summary: List the payments that a recovery has lost (admins)
       description: >
-        The business must be frozen. Each payment counts against the caps, once for each `transaction_id`, and its request ID
-        is never signed again. A recovery's freeze can be lifted once a list without `has_more` has taken effect.
-        A line replaces the earlier one of its transaction. An earlier list whose lines were replaced gets 409 `version_conflict`.
+        The business must be frozen. No listed request ID is signed again, and the `offsets` of its lines replace its earlier ones.
+        Nothing else counts against the caps, so add the lines of `GET .../unreconciled`. A recovery's freeze can be lifted once a list without
+        `has_more` has followed the last edit of a wallet, a payee list or the set of groups. An earlier list whose lines were replaced gets 409 `version_conflict`.
       parameters:
         - {name: allow_missing_transactions, in: query, description: "Without `true`, a line with an amount and no `payload_hash` gets 400.", schema: {type: boolean}}
       requestBody:
@@ -1586,7 +1608,11 @@ components:
         previous:
           $ref: "#/components/schemas/Hash"
           description: The change ID of the previous part, which must be in effect or have the caller's vote. To repeat a replaced list, that of the latest list.
-        count_only_listed: {type: boolean, description: "In the last part, waives the budget's `unreconciled`."}
+        wallet_edit_count: {type: integer, minimum: 0, description: "That of the budget, if it has one."}
+        unreconciled_hash:
+          $ref: "#/components/schemas/Hash"
+          description: In the last part, that of the budget, if it has one.
+        count_only_listed: {type: boolean, description: Only in the history of earlier releases.}
     ReconciliationResult:
       type: object
       additionalProperties: false
@@ -1606,15 +1632,31 @@ components:
         fee: {type: integer, minimum: 0, description: In lamports or wei.}
         agent:
           $ref: "#/components/schemas/Key"
-          description: The key that made the payment. A wallet with `agent_limits` requires it, unless `amount` is zero.
-        unlisted_payee:
-          type: boolean
-          description: Whether the payment counted in the cap of `unlisted_payees`. By default it counts there unless the wallet's policies have listed `payee` ever since the recovery.
+          description: The key that made the payment. An offset of an agent requires it.
+        offsets:
+          type: array
+          items: {$ref: "#/components/schemas/Offset"}
+          description: All that the line counts, unless the cluster has sealed its transaction. A request needs the key, and has at most 20,000 in all.
+        unlisted_payee: {type: boolean, description: Only stored. `cuvane business reconcile` computes `offsets` from this and the next two.}
+        groups: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/ID"}}
+        successors: {type: boolean}
         transaction_id: {$ref: "#/components/schemas/TransactionID"}
         payload_hash:
           $ref: "#/components/schemas/Hash"
           description: The SHA-256 of the signed message on Solana, or of the signed 32-byte digest on Base. No other request ID can have those bytes.
-        dropped: {type: boolean, description: "The line is from an operator's file, and `transaction_id` is its `seal_id`, if it has one."}
+        dropped: {type: boolean, description: "The payment was open at the recovery, or operators reported it. `transaction_id` is its `seal_id`, if it has one."}
+    Offset:
+      type: object
+      additionalProperties: false
+      required: [counter, amount]
+      properties:
+        counter:
+          type: string
+          enum: [wallet, unlisted_payees, agent, agent_key, business, group]
+          description: "`wallet` includes the line's payee. `agent` is the line's key and those that have replaced it by rotation, and `agent_key` only that key."
+        group: {$ref: "#/components/schemas/ID"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        fee: {type: integer, minimum: 0, description: In lamports or wei.}
     TransactionID:
       type: string
       description: The chain's ID of a transaction, or the wallet's signature of it. It is base58 on Solana, and `0x` and hex on Base.
@@ -1717,7 +1759,11 @@ components:
           $ref: "#/components/schemas/Amount"
           description: >
             For a business, from a recovery until its reconciliation. It sums the payments that were open at the recovery
-            or that a dropped log sealed, which the reconciliation will count whether or not it lists them.
+            or that a dropped log sealed.
+        unreconciled_hash:
+          $ref: "#/components/schemas/Hash"
+          description: Identifies the lines of `GET .../unreconciled`, unless there are none.
+        wallet_edit_count: {type: integer, description: "For a frozen business, the changes since the freeze that created or edited wallets. Absent if 0."}
         business_frozen: {type: boolean, description: "No payment is signed, whatever the caps leave."}
         business_suspended: {type: boolean, description: No payment is signed until the platform resumes the business.}
         remaining:

@@ -3,7 +3,10 @@ package api
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 )
 
@@ -18,7 +21,11 @@ type Reconciliation struct {
 	// HasMore says that the list continues in another part, whose Previous is the change ID of this one.
 	HasMore  bool `json:"has_more,omitzero"`
 	Previous Hash `json:"previous,omitzero"`
-	// CountsOnlyListed waives Budget.Unreconciled. Those request IDs stay consumed.
+	// WalletEditCount must be Budget.WalletEditCount, so a later edit voids the votes for offsets that it may change.
+	WalletEditCount uint64 `json:"wallet_edit_count,omitzero"`
+	// UnreconciledHash must be Budget.UnreconciledHash in the last part. It states that the list has considered those payments.
+	UnreconciledHash *Hash `json:"unreconciled_hash,omitzero"`
+	// CountsOnlyListed occurs only in the history of earlier releases, where it waived Budget.Unreconciled.
 	CountsOnlyListed bool `json:"count_only_listed,omitzero"`
 }
 
@@ -44,12 +51,17 @@ type LostPayment struct {
 	Wallet    string  `json:"wallet"`
 	RequestID string  `json:"request_id"`
 	Payee     Address `json:"payee"`
-	// Agent is the key that made the payment. A wallet with agent_limits requires it, unless Amount is zero.
+	// Agent is the key that made the payment. An offset of an agent requires it.
 	Agent Key `json:"agent,omitzero"`
-	// IsUnlistedPayee says whether the payment counted in the cap of unlisted_payees. If it is nil, the payment counts there
-	// unless the wallet's policies have listed Payee ever since the recovery.
-	IsUnlistedPayee *bool `json:"unlisted_payee,omitzero"`
-	// Amount and Fee count against the caps, so both are zero for a withdrawal. Fee is in lamports or wei.
+	// Offsets is all that the line counts, and must not be nil in a request. The lines of a request ID in one list replace
+	// the offsets of its earlier lines.
+	Offsets []Offset `json:"offsets,omitzero"`
+	// IsUnlistedPayee, Groups and CountsForSuccessors are what the admins know of the payment's counters, and nil otherwise.
+	// The cluster only stores them, for the command that computes Offsets.
+	IsUnlistedPayee     *bool    `json:"unlisted_payee,omitzero"`
+	Groups              []string `json:"groups,omitzero"`
+	CountsForSuccessors *bool    `json:"successors,omitzero"`
+	// Amount and Fee are zero for a withdrawal. Fee is in lamports or wei.
 	Amount Amount `json:"amount"`
 	Fee    uint64 `json:"fee,omitzero"`
 	// TransactionID distinguishes the transactions of one request ID. Each counts once.
@@ -57,21 +69,69 @@ type LostPayment struct {
 	// PayloadHash is the SHA-256 of what the wallet's key signed: the message on Solana, and the 32-byte digest on Base.
 	// No other request ID can have those bytes. Without it, that holds only if their memo or nonce derives from RequestID.
 	PayloadHash Hash `json:"payload_hash,omitzero"`
-	// IsDropped marks a line of an operator's dropped-payments file. Its TransactionID is the seal's ID, or empty.
+	// IsDropped marks a payment that was open at the recovery, or that operators reported. Its TransactionID is the seal's ID, or empty.
 	IsDropped bool `json:"dropped,omitzero"`
 }
 
 // Validate returns an error that names the first invalid field.
 func (p *LostPayment) Validate() error {
-	return cmp.Or(CheckID("wallet", p.Wallet), CheckID("request_id", p.RequestID))
+	err := cmp.Or(CheckID("wallet", p.Wallet), CheckID("request_id", p.RequestID))
+	for _, name := range p.Groups {
+		err = cmp.Or(err, CheckID("groups", name))
+	}
+	if err == nil && p.Agent == (Key{}) && slices.ContainsFunc(p.Offsets, func(offset Offset) bool { return offset.Counter.IsAgent() }) {
+		return errors.New("agent is missing, but an offset has its counter")
+	}
+	return err
+}
+
+// UsesOffsets reports whether p has a key that the releases without offsets lack.
+func (p *LostPayment) UsesOffsets() bool {
+	return p.Offsets != nil || p.Groups != nil || p.CountsForSuccessors != nil
+}
+
+// GroupByRequest yields the lines of each request ID in lines, all in the order of CompareLostPayments.
+func GroupByRequest(lines []LostPayment) iter.Seq[[]LostPayment] {
+	return func(yield func([]LostPayment) bool) {
+		for rest := slices.SortedStableFunc(slices.Values(lines), CompareLostPayments); len(rest) > 0; {
+			count := 1
+			for count < len(rest) && rest[count].Wallet == rest[0].Wallet && rest[count].RequestID == rest[0].RequestID {
+				count++
+			}
+			if !yield(rest[:count:count]) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
 }
 
 // CompareLostPayments orders payments by all their fields.
 func CompareLostPayments(a, b LostPayment) int {
-	return cmp.Or(strings.Compare(a.Wallet, b.Wallet), strings.Compare(a.RequestID, b.RequestID), bytes.Compare(a.TransactionID, b.TransactionID),
-		cmp.Compare(b.Amount, a.Amount), cmp.Compare(b.Fee, a.Fee), bytes.Compare(a.PayloadHash[:], b.PayloadHash[:]), cmp.Compare(a.getSourceRank(), b.getSourceRank()),
+	if order := cmp.Or(strings.Compare(a.Wallet, b.Wallet), strings.Compare(a.RequestID, b.RequestID)); order != 0 {
+		return order
+	}
+	return cmp.Or(bytes.Compare(a.TransactionID, b.TransactionID),
+		cmp.Compare(b.Amount, a.Amount), cmp.Compare(b.Fee, a.Fee), bytes.Compare(a.PayloadHash[:], b.PayloadHash[:]), compareBools(a.IsDropped, b.IsDropped),
 		cmp.Compare(a.Payee.Chain, b.Payee.Chain), bytes.Compare(a.Payee.Bytes[:], b.Payee.Bytes[:]), bytes.Compare(b.Agent[:], a.Agent[:]),
-		cmp.Compare(b.GetPayeeClass(), a.GetPayeeClass()))
+		cmp.Compare(b.GetPayeeClass(), a.GetPayeeClass()), compareBools(a.Groups != nil, b.Groups != nil), slices.Compare(a.Groups, b.Groups),
+		compareBools(a.CountsForSuccessors != nil, b.CountsForSuccessors != nil), compareBools(a.ExcludesSuccessors(), b.ExcludesSuccessors()),
+		slices.CompareFunc(b.Offsets, a.Offsets, compareOffsets))
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// ExcludesSuccessors reports whether CountsForSuccessors is stated to be false.
+func (p *LostPayment) ExcludesSuccessors() bool {
+	return p.CountsForSuccessors != nil && !*p.CountsForSuccessors
 }
 
 // PayeeClass is LostPayment.IsUnlistedPayee as a comparable value.
@@ -93,13 +153,6 @@ func (p *LostPayment) GetPayeeClass() PayeeClass {
 		return PayeeUnlisted
 	}
 	return PayeeListed
-}
-
-func (p *LostPayment) getSourceRank() int {
-	if p.IsDropped {
-		return 1
-	}
-	return 0
 }
 
 // HasUnknownOutcome reports whether a log that a recovery has lost may have signed the request ID, with any

@@ -79,9 +79,12 @@ type Budget struct {
 	IsBusinessFrozen    bool `json:"business_frozen,omitzero"`
 	IsBusinessSuspended bool `json:"business_suspended,omitzero"`
 	// Unreconciled is set for a business from a recovery until its reconciliation. It sums the payments that were open at
-	// the recovery or that a dropped log sealed, which the reconciliation will count whether or not it lists them.
-	Unreconciled *Amount `json:"unreconciled,omitzero"`
+	// the recovery or that a dropped log sealed, and UnreconciledHash identifies their list unless that is empty.
+	Unreconciled     *Amount `json:"unreconciled,omitzero"`
+	UnreconciledHash Hash    `json:"unreconciled_hash,omitzero"`
 
+	// WalletEditCount is, for a frozen business, the number of changes since the freeze that created or edited wallets.
+	WalletEditCount uint64 `json:"wallet_edit_count,omitzero"`
 	// Remaining is the least that is left under any cap on the whole total or on the caller, and LimitedBy names that cap.
 	// Both are zero for a business without a cap.
 	Remaining *Amount `json:"remaining,omitzero"`

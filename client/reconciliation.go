@@ -7,8 +7,13 @@ import (
 	"github.com/cuvane/cuvane/api"
 )
 
+// ListUnreconciled lists the payments that were open or reported at a recovery, and that the next [Client.Reconcile] must consider.
+func (c *Client) ListUnreconciled(business string) *List[api.LostPayment] {
+	return &List[api.LostPayment]{client: c, request: c.newCall(http.MethodGet, businessPath+"/unreconciled", business)}
+}
+
 // Reconcile adds the caller's vote for a list of the payments that a recovery has lost. A nil error acknowledges that
-// they count against the caps, and that none of their request IDs is signed again. The business must be frozen.
+// their offsets count against the caps, and that none of their request IDs is signed again. The business must be frozen.
 // Each payment with an amount needs its PayloadHash.
 func (c *Client) Reconcile(ctx context.Context, business string, reconciliation api.Reconciliation) (changeID api.Hash, _ error) {
 	return c.sendReconciliation(ctx, business, reconciliation, "")

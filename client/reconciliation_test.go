@@ -22,7 +22,7 @@ func expectLostOutcome(t *testing.T, name string, err error) {
 func (f *fixture) failRequestID(t *testing.T, requestID string) {
 	policy := *must(f.admin.FreezeBusiness(t.Context(), "acme"))
 	must(f.admin.ReconcileWithMissingTransactions(t.Context(), "acme", api.Reconciliation{
-		PolicyVersion: policy.Version, Payments: []api.LostPayment{{Wallet: "travel", RequestID: requestID, Payee: payee, Amount: 1}},
+		PolicyVersion: policy.Version, Payments: []api.LostPayment{{Wallet: "travel", RequestID: requestID, Payee: payee, Amount: 1, Offsets: []api.Offset{}}},
 	}))
 	policy.Version, policy.Frozen = policy.Version+1, false
 	must(f.admin.PutBusiness(t.Context(), "acme", policy))
@@ -60,7 +60,7 @@ func TestListedRequestIDFailsEveryCall(t *testing.T) {
 	f, intent := newFixture(t), newIntent(1)
 	policy := *must(f.admin.FreezeBusiness(t.Context(), "acme"))
 	list := api.Reconciliation{
-		PolicyVersion: policy.Version, Payments: []api.LostPayment{{Wallet: "travel", RequestID: "order", Payee: intent.Payee, Amount: intent.Amount}},
+		PolicyVersion: policy.Version, Payments: []api.LostPayment{{Wallet: "travel", RequestID: "order", Payee: intent.Payee, Amount: intent.Amount, Offsets: []api.Offset{{Counter: api.CounterWallet, Amount: intent.Amount}}}},
 	}
 	if _, err := f.admin.Reconcile(t.Context(), "acme", list); err == nil || !strings.Contains(err.Error(), `invalid_request: payments[0]: request ID "order" lacks payload_hash`) {
 		t.Fatalf("a line without bytes got %v, expected a rejection", err)

@@ -28,7 +28,7 @@ The scan at the upgrade finds neither fees nor the charges of wallets that a rec
 
 The lost log may have moved a wallet, and the admins repeat that edit before or after their list. Charging the wallet's current group gives a total that is too low in either order: the payment may have been signed in the other group. So a lost payment counts in each group that its wallet has from the recovery to the unfreeze. A group that joins later takes over the earlier charges, and a lowered line is refunded from all of them. The cost is that one payment can count in two groups.
 
-A recovery on real processes showed what remains. The lost log moved a wallet from `a` to `b`, signed $300, and moved it back. The latest policy needed no repeat, so `b` was $300 too low. Nothing that survives names `b`. Counting in every group would refuse the payments of up to 999 uninvolved ones, and a `group` in the list's lines needs the same knowledge as repeating the moves. So the procedure asks for every move, and the case is a known issue.
+A recovery on real processes showed what remains. The lost log moved a wallet from `a` to `b`, signed $300, and moved it back. The latest policy needed no repeat, so `b` was $300 too low. Nothing that survives names `b`. Counting in every group would refuse the payments of up to 999 uninvolved ones, and a `group` in the list's lines needs the same knowledge as repeating the moves. So the procedure asks for every move, and the case is a known issue. [Offsets](reconciliation-offsets.md) have since replaced this section.
 
 ## Prediction
 

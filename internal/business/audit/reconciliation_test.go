@@ -11,7 +11,8 @@ func TestVerifyRejectsASealOfAListedRequestID(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	document := *must(f.admin.FreezeBusiness(ctx, business))
 	list := api.Reconciliation{PolicyVersion: document.Version, Payments: []api.LostPayment{
-		{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: 1}, {Wallet: walletID, RequestID: "other", Payee: payee, Amount: 1},
+		{Wallet: walletID, RequestID: "lost", Payee: payee, Amount: 1, Offsets: []api.Offset{{Counter: api.CounterWallet, Amount: 1}}},
+		{Wallet: walletID, RequestID: "other", Payee: payee, Amount: 1, Offsets: []api.Offset{}},
 	}}
 	_, _ = f.admin.ReconcileWithMissingTransactions(ctx, business, list)
 	must(f.secondAdmin.ReconcileWithMissingTransactions(ctx, business, list))

@@ -4,108 +4,134 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"iter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 )
 
-type reconcileOptions struct{ isConfirmed, countsOnlyListed, allowsMissingTransactions bool }
+// maxShownLines bounds the lines that the command prints before their totals.
+const maxShownLines = 100
+
+type reconcileOptions struct {
+	reconcile.Options
+	isConfirmed, allowsMissingTransactions bool
+}
 
 func newReconcileCommand() *cobra.Command {
 	var options reconcileOptions
 	command := &cobra.Command{
 		Use: "reconcile [FILE...]", Short: "After a recovery, list the payments that it has lost; it needs the admin quorum",
-		Long: `After a recovery, list the payments and withdrawals that it has lost. Each counts against the caps, and
-its request ID is never signed again. The freeze can be lifted once the admin quorum has sent a list,
-which may be empty. Further lists can follow while the business is frozen. A line replaces the amount,
-payee and agent of the earlier line with its request ID and transaction_id, and of a payment that was open.
+		Long: `After a recovery, list the payments and withdrawals that it has lost. Their request IDs are never signed
+again. The command adds the payments that were open or that operators reported, and shows what all of
+them count against each cap. Repeat the lost policy changes first. The freeze can be lifted once the
+admin quorum has sent a list, which may be empty. Further lists can follow while the business is frozen.
+A line replaces the earlier line with its request ID and transaction_id.
 
 A FILE is an operator's dropped-payments file, or has one JSON object for each transaction:
 
   {"wallet": "travel", "request_id": "order-17", "payee": "ADDRESS", "amount": "12.50", "fee": 5000, "transaction_id": "ID", "transaction": "BASE64"}
 
 fee, in lamports or wei, and transaction_id are optional. transaction holds the bytes that the agent sent,
-which no other request ID can then have. They must pay amount to payee, unless that is "0", as for a
-withdrawal. If a lost edit added or removed the payee, the payment counts for unlisted_payees unless its
-line has "unlisted_payee": false.`,
+which no other request ID can then have. They must be the wallet's, and pay amount to payee unless that
+is "0", as for a withdrawal. The keys agent, groups, unlisted_payee and successors select the caps in
+which a payment counts. See docs/recovery.md.`,
 		Example: "  cuvane business reconcile lost.jsonl dropped-payments-3-1200.jsonl",
 		Args:    cobra.ArbitraryArgs,
 	}
 	addYesFlag(command, &options.isConfirmed)
-	command.Flags().BoolVar(&options.countsOnlyListed, "count-only-listed", false,
-		"in the first list, do not count the unlisted payments that were open at the recovery, or that operators reported")
+	command.Flags().BoolVar(&options.CountsOnlyListed, "count-only-listed", false,
+		"do not count the payments that were open at the recovery or that operators reported, unless a FILE has them")
+	command.Flags().BoolVar(&options.HasKnownGroups, "known-groups", false,
+		"count a line without groups only in those that its wallet has had since the recovery, instead of in all")
 	command.Flags().BoolVar(&options.allowsMissingTransactions, "allow-missing-transactions", false,
 		"accept lines without transaction, whose bytes another request ID may then have signed again")
 	return defineRemote(command, func(s *session, paths []string) error { return s.reconcileBusiness(paths, options) })
 }
 
 func (s *session) reconcileBusiness(paths []string, options reconcileOptions) error {
-	signers := make(signersByPayload)
-	payments, otherCount, err := readLostPayments(s.business, paths, signers)
+	budget, err := s.client.GetBusinessBudget(s.ctx, s.business)
 	if err != nil {
 		return err
 	}
-	if err := checkTransactionsGiven(payments); err != nil && !options.allowsMissingTransactions {
+	plan, err := s.planReconciliation(paths, budget, options)
+	if err != nil {
 		return err
 	}
 	current, err := s.client.GetBusiness(s.ctx, s.business)
 	if err != nil {
 		return err
 	}
-	budget, err := s.client.GetBusinessBudget(s.ctx, s.business)
-	if err != nil {
-		return err
-	}
-	if budget.Unreconciled == nil && options.countsOnlyListed {
-		if err := s.checkLateWaiver(len(payments)); err != nil {
-			return err
-		}
-	}
-	if budget.Unreconciled == nil && len(payments) == 0 {
+	if budget.Unreconciled == nil && plan.IsInEffect && plan.GivenCount == 0 {
 		return s.printOutcome(nil, current, "Business %s needs no reconciliation.", s.business)
 	}
-	if err := s.checkWallets(payments, signers); err != nil {
-		return err
-	}
-	list := api.Reconciliation{PolicyVersion: current.Version, Payments: payments, CountsOnlyListed: options.countsOnlyListed}
-	s.printContext(review.FormatReconciliation(&list) + "\n")
-	if otherCount > 0 {
-		s.printContext(fmt.Sprintf("%d lines of other businesses are left out.\n", otherCount))
-	}
-	if budget.Unreconciled != nil && *budget.Unreconciled > 0 {
-		s.printContext(fmt.Sprintf("Payments of %s were open at the recovery, or sealed in a dropped log. Their request IDs are consumed.\n"+
-			"They count against the caps whether or not they are listed, except with --count-only-listed.\n\n", formatDollars(*budget.Unreconciled)))
+	const outcome = "Business %s is reconciled and still frozen. Check `cuvane budget`, and then run `cuvane unfreeze --all`."
+	s.printPlan(plan)
+	if budget.Unreconciled == nil && plan.IsInEffect && current.Frozen {
+		return s.printOutcome(nil, current, outcome, s.business)
 	}
 	if err := s.warnOfRecovery(); err != nil {
 		return err
 	}
-	if err := s.confirm(options.isConfirmed, fmt.Sprintf("Are these %d payments all that the agents' records and the chain show as lost?", len(payments))); err != nil {
+	if err := s.confirm(options.isConfirmed, fmt.Sprintf("Do these %d payments include all that the agents' records and the chain show as lost?", len(plan.Lines))); err != nil {
 		return err
 	}
-	return s.printOutcome(s.sendReconciliation(list), current,
-		"Business %s is reconciled and still frozen. Repeat the latest policy changes, and then run `cuvane unfreeze --all`.", s.business)
+	return s.printOutcome(s.sendReconciliation(plan.Parts), current, outcome, s.business)
 }
 
-// checkLateWaiver handles --count-only-listed for a business that has reconciled. The flag then affects only the request IDs of
-// the lineCount lines. A repeat of a command that had the flag is no error.
-func (s *session) checkLateWaiver(lineCount int) error {
-	history, err := s.client.ListHistoryOfKind(s.business, api.ChangeReconciliation).GetPage(s.ctx, "", 1)
+func (s *session) planReconciliation(paths []string, budget *api.Budget, options reconcileOptions) (*reconcile.Plan, error) {
+	var senders []sentLine
+	lines, otherCount, err := readLostPayments(s.business, paths, &senders)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if len(history.Items) == 0 || history.Items[0].Reconciliation != nil && history.Items[0].Reconciliation.CountsOnlyListed {
-		return nil
+	if err := checkTransactionsGiven(lines); err != nil && !options.allowsMissingTransactions {
+		return nil, err
 	}
-	const message = `--count-only-listed waives no payment that an earlier list has counted: give each such payment a line with the amount "0"`
-	if lineCount == 0 {
-		return errors.New(message)
+	if otherCount > 0 {
+		s.printContext(fmt.Sprintf("%d lines of other businesses are left out.\n", otherCount))
 	}
-	s.printContext("WARNING: " + message + ".\n\n")
-	return nil
+	business, err := reconcile.Load(reconcile.Source{
+		WalletEditCount: budget.WalletEditCount, Wallets: s.client.ListWallets(s.business, "").All(s.ctx), Unreconciled: s.client.ListUnreconciled(s.business).All(s.ctx),
+		ListHistory: func(walletID string, kind api.ChangeKind) iter.Seq2[api.Change, error] {
+			if kind != "" {
+				return s.client.ListHistoryOfKind(s.business, kind).All(s.ctx)
+			}
+			return s.client.ListHistory(s.business, walletID).All(s.ctx)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	plan, err := business.PlanList(lines, options.Options)
+	for check, i := business.NewSenderCheck(), 0; err == nil && i < len(senders); i++ {
+		err = check.CheckLine(senders[i].line, senders[i].sender)
+	}
+	return plan, err
+}
+
+func (s *session) printPlan(plan *reconcile.Plan) {
+	shown := plan.Lines[:min(len(plan.Lines), maxShownLines)]
+	s.printContext(fmt.Sprintf("+policy_version: %d\n+payments: %d\n%s", plan.Parts[0].PolicyVersion, len(plan.Lines), review.FormatLostPayments(shown)))
+	if len(shown) < len(plan.Lines) {
+		s.printContext(fmt.Sprintf("+  and %d more\n", len(plan.Lines)-len(shown)))
+	}
+	s.printContext(review.FormatOffsetTotals(plan.Lines) + "A transaction that the cluster has sealed itself counts only once.\n\n")
+	if plan.AssumedGroupCount > 0 {
+		s.printContext(fmt.Sprintf("%d payments count in every group, because a lost edit may have moved their wallets. Give their lines groups,\n"+
+			"or repeat each lost move, even one that was undone, and pass --known-groups.\n\n", plan.AssumedGroupCount))
+	}
+	if plan.AssumedUnlistedCount > 0 {
+		s.printContext(fmt.Sprintf("%d payments count for unlisted_payees, because their payees have not been listed ever since the recovery.\n"+
+			"Give a line \"unlisted_payee\": false if a lost edit had listed its payee, or if it needed that cap's approvers.\n\n", plan.AssumedUnlistedCount))
+	}
+	for _, line := range plan.KeptLines {
+		s.printContext(fmt.Sprintf("WARNING: an earlier release has counted %s for request ID %q, which no list can lower.\n\n", formatDollars(line.Amount), line.RequestID))
+	}
 }
 
 // checkTransactionsGiven exempts lines without an amount.
@@ -124,35 +150,10 @@ func checkTransactionsGiven(payments []api.LostPayment) error {
 	return nil
 }
 
-// checkWallets fails before any part of a list takes effect. The nodes check only one part at a time.
-func (s *session) checkWallets(payments []api.LostPayment, signers signersByPayload) error {
-	exists, walletIDs := make(map[string]bool), make(map[api.Address]string)
-	for wallet, err := range s.client.ListWallets(s.business, "").All(s.ctx) {
-		if err != nil {
-			return err
-		}
-		exists[wallet.ID], walletIDs[wallet.Address] = true, wallet.ID
-	}
-	for _, payment := range payments {
-		if !exists[payment.Wallet] {
-			return fmt.Errorf("business %s has no wallet %q, which the line of request ID %q names: "+
-				"correct the ID, or create the lost wallet again", s.business, payment.Wallet, payment.RequestID)
-		}
-		if err := checkSigners(&payment, signers[payment.PayloadHash], walletIDs); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// sendReconciliation sends list in parts of at most api.MaxLostPayments, and returns the result of the last one. It sorts
-// the payments, so that admins whose files differ in order send the same parts.
-func (s *session) sendReconciliation(list api.Reconciliation) error {
-	slices.SortFunc(list.Payments, api.CompareLostPayments)
+// sendReconciliation sends parts in order, and returns the result of the last one.
+func (s *session) sendReconciliation(parts []api.Reconciliation) error {
 	isPreviousPending := false
-	for len(list.Payments) > api.MaxLostPayments {
-		count := countLinesOfPart(list.Payments)
-		part := api.Reconciliation{PolicyVersion: list.PolicyVersion, Payments: list.Payments[:count], HasMore: true, Previous: list.Previous}
+	for i, part := range parts[:len(parts)-1] {
 		id, err := s.sendPart(part, isPreviousPending)
 		var pending *client.PendingChangeError
 		if pending, isPreviousPending = errors.AsType[*client.PendingChangeError](err); isPreviousPending {
@@ -161,14 +162,14 @@ func (s *session) sendReconciliation(list api.Reconciliation) error {
 		} else if err != nil {
 			return err
 		}
-		list.Payments, list.Previous = list.Payments[count:], id
+		parts[i+1].Previous = id
 	}
-	_, err := s.sendPart(list, isPreviousPending)
+	_, err := s.sendPart(parts[len(parts)-1], isPreviousPending)
 	return err
 }
 
 // sendPart sends a part that a later list has replaced again, as the successor of the latest list. A part must not skip a
-// predecessor that is pending. reconcileBusiness has checked the transactions.
+// predecessor that is pending. planReconciliation has checked the transactions.
 func (s *session) sendPart(part api.Reconciliation, isPreviousPending bool) (api.Hash, error) {
 	id, err := s.client.ReconcileWithMissingTransactions(s.ctx, s.business, part)
 	if problem, isProblem := errors.AsType[*api.Problem](err); !isProblem || problem.Code != api.ProblemVersionConflict || isPreviousPending {
@@ -180,14 +181,6 @@ func (s *session) sendPart(part api.Reconciliation, isPreviousPending bool) (api
 	}
 	part.Previous = history.Items[0].ID
 	return s.client.ReconcileWithMissingTransactions(s.ctx, s.business, part)
-}
-
-// countLinesOfPart keeps the lines of a request ID in one part if they fit, because a later part replaces a transaction's
-// amount. payments is sorted, and longer than api.MaxLostPayments.
-func countLinesOfPart(payments []api.LostPayment) int {
-	next := &payments[api.MaxLostPayments]
-	start := slices.IndexFunc(payments, func(p api.LostPayment) bool { return p.Wallet == next.Wallet && p.RequestID == next.RequestID })
-	return cmp.Or(start, api.MaxLostPayments)
 }
 
 // warnOfRecovery prints a warning if the business is frozen because its operators lost data.

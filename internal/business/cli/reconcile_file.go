@@ -19,7 +19,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
-// maxLostPaymentsFileSize allows for about a million payments.
+// maxLostPaymentsFileSize allows for about 400,000 payments with their transactions.
 const maxLostPaymentsFileSize = 256 << 20
 
 // droppedPaymentLine is a line of an operator's dropped-payments file. That of an earlier release lacks the optional fields.
@@ -41,11 +41,14 @@ type droppedPaymentLine struct {
 	IsWithdrawal bool      `json:"withdrawal,omitzero"`
 }
 
-// signersByPayload holds, by api.LostPayment.PayloadHash, the addresses that a line's transaction names as its signers.
-type signersByPayload map[api.Hash][]api.Address
+// A sentLine is a line with a transaction. sender is zero if neither that nor the line names it.
+type sentLine struct {
+	line   *api.LostPayment
+	sender api.Address
+}
 
-// readLostPayments returns the payments of business in the files at paths, and the number of lines of other businesses. It fills signers.
-func readLostPayments(business string, paths []string, signers signersByPayload) (payments []api.LostPayment, otherCount int, _ error) {
+// readLostPayments returns the payments of business in the files at paths, and the number of lines of other businesses. It appends to senders.
+func readLostPayments(business string, paths []string, senders *[]sentLine) (payments []api.LostPayment, otherCount int, _ error) {
 	for _, path := range paths {
 		text, err := policyfile.ReadTextWithLimit(path, maxLostPaymentsFileSize)
 		if err != nil {
@@ -54,7 +57,7 @@ func readLostPayments(business string, paths []string, signers signersByPayload)
 		if len(bytes.TrimSpace(text)) == 0 { // A failed export must not read as a list without payments.
 			return nil, 0, fmt.Errorf("%s is empty: leave it out if it stands for no payments", path)
 		}
-		parsed, skippedCount, err := parseLostPayments(business, text, signers)
+		parsed, skippedCount, err := parseLostPayments(business, text, senders)
 		if err != nil {
 			return nil, 0, fmt.Errorf("%s: %w", path, err)
 		}
@@ -64,7 +67,7 @@ func readLostPayments(business string, paths []string, signers signersByPayload)
 }
 
 // parseLostPayments reads a sequence of JSON objects, or of arrays of them.
-func parseLostPayments(business string, text []byte, signers signersByPayload) (payments []api.LostPayment, otherCount int, _ error) {
+func parseLostPayments(business string, text []byte, senders *[]sentLine) (payments []api.LostPayment, otherCount int, _ error) {
 	for tokens := jsontext.NewDecoder(bytes.NewBuffer(text)); ; {
 		if kind := tokens.PeekKind(); kind == '[' && tokens.StackDepth() == 0 || kind == ']' && tokens.StackDepth() == 1 {
 			if _, err := tokens.ReadToken(); err == nil {
@@ -79,7 +82,7 @@ func parseLostPayments(business string, text []byte, signers signersByPayload) (
 		} else if err != nil {
 			err = fmt.Errorf("expected a JSON object for each payment: %w", err)
 		} else {
-			payment, err = decodeLostPayment(business, object, signers)
+			payment, err = decodeLostPayment(business, object, senders)
 		}
 		switch {
 		case err != nil:
@@ -93,10 +96,10 @@ func parseLostPayments(business string, text []byte, signers signersByPayload) (
 }
 
 // decodeLostPayment returns nil for a droppedPaymentLine of another business.
-func decodeLostPayment(business string, object []byte, signers signersByPayload) (*api.LostPayment, error) {
+func decodeLostPayment(business string, object []byte, senders *[]sentLine) (*api.LostPayment, error) {
 	var members map[string]jsontext.Value
 	if json.Unmarshal(object, &members) != nil || members["intent"] == nil {
-		return decodeAdminLine(object, members, signers)
+		return decodeAdminLine(object, members, senders)
 	}
 	var line droppedPaymentLine
 	if err := api.Decode(object, &line); err != nil || line.Business != business {
@@ -112,15 +115,21 @@ func decodeLostPayment(business string, object []byte, signers signersByPayload)
 	return payment, payment.Validate()
 }
 
-// decodeAdminLine reads an api.LostPayment, which may have a transaction in place of its payload_hash.
-func decodeAdminLine(object []byte, members map[string]jsontext.Value, signers signersByPayload) (*api.LostPayment, error) {
-	payment, encoded := new(api.LostPayment), members["transaction"]
-	if encoded == nil {
+// decodeAdminLine reads an api.LostPayment, which may have a transaction in place of its payload_hash, and then a sender.
+func decodeAdminLine(object []byte, members map[string]jsontext.Value, senders *[]sentLine) (*api.LostPayment, error) {
+	payment, encoded, encodedSender := new(api.LostPayment), members["transaction"], members["sender"]
+	switch {
+	case members["offsets"] != nil:
+		return nil, errors.New("it has offsets, which this command computes: expected none")
+	case encoded == nil && encodedSender != nil:
+		return nil, errors.New("it has sender: expected that only beside transaction")
+	case encoded == nil:
 		return payment, api.Decode(object, payment)
-	}
-	if delete(members, "transaction"); members["payload_hash"] != nil {
+	case members["payload_hash"] != nil:
 		return nil, errors.New("it has transaction and payload_hash: expected only one of them")
 	}
+	delete(members, "transaction")
+	delete(members, "sender")
 	object, err := json.Marshal(members, json.Deterministic(true))
 	if err := cmp.Or(err, api.Decode(object, payment)); err != nil {
 		return nil, err
@@ -132,33 +141,29 @@ func decodeAdminLine(object []byte, members map[string]jsontext.Value, signers s
 	if err != nil {
 		return nil, fmt.Errorf("transaction: expected the unsigned bytes that the agent sent, in base64: %w", err)
 	}
-	signers[payment.PayloadHash] = listSigners(payment.Payee.Chain, transaction)
+	sender, statedSender := findSender(payment, transaction), api.Address{}
+	if encodedSender != nil {
+		if err := json.Unmarshal(encodedSender, &statedSender); err != nil {
+			return nil, fmt.Errorf("sender: %w", err)
+		}
+		if sender = cmp.Or(sender, statedSender); sender != statedSender {
+			return nil, fmt.Errorf("sender is %s, but transaction is from %s", statedSender, sender)
+		}
+	}
+	*senders = append(*senders, sentLine{payment, sender})
 	return payment, checkPayeeAndAmount(payment, transaction)
 }
 
-// listSigners takes a transaction that hashPayload has accepted. An EIP-1559 transaction names no signer.
-func listSigners(chainID api.Chain, transaction []byte) []api.Address {
-	if chainID == api.ChainBase {
-		return evm.ListSigners(transaction)
+// findSender takes a transaction that hashPayload has accepted. For an EIP-1559 transaction, only the wallet's signature shows it.
+func findSender(payment *api.LostPayment, transaction []byte) api.Address {
+	if payment.Payee.Chain == api.ChainSolana {
+		return solana.DecodeSender(transaction)
 	}
-	terms, _ := solana.DecodeTerms(transaction)
-	return terms.Signers
-}
-
-// checkSigners returns an error if the transaction of payment is that of another wallet in walletIDs. A wallet that was created
-// again has a new address, so an unknown signer proves nothing.
-func checkSigners(payment *api.LostPayment, signers []api.Address, walletIDs map[api.Address]string) error {
-	var otherID string
-	for _, signer := range signers {
-		if walletIDs[signer] == payment.Wallet {
-			return nil
-		}
-		otherID = cmp.Or(walletIDs[signer], otherID)
+	if signers := evm.ListSigners(transaction); len(signers) > 0 {
+		return signers[0]
 	}
-	if otherID == "" {
-		return nil
-	}
-	return fmt.Errorf("the line of request ID %q has wallet %q, but its transaction is one of wallet %q", payment.RequestID, payment.Wallet, otherID)
+	signer, _ := evm.RecoverSigner(transaction, payment.TransactionID)
+	return signer
 }
 
 // checkPayeeAndAmount compares a line with its transaction. It exempts the amount 0, which withdrawals and withdrawn lines have.

@@ -23,7 +23,7 @@ const lostPaymentLine = `{"wallet": "w", "request_id": "order", "payee": "0x0000
 
 func TestLostPaymentsAreReadInEachLayout(t *testing.T) {
 	for layout, expectedCount := range map[string]int{"": 0, "[]": 0, "@": 1, "@\r\n\r\n@\r\n": 2, "[\n@,\n@\n]\n": 2, "[@]\n[@]": 2} {
-		payments, _, err := parseLostPayments("acme", []byte(strings.ReplaceAll(layout, "@", lostPaymentLine)), signersByPayload{})
+		payments, _, err := parseLostPayments("acme", []byte(strings.ReplaceAll(layout, "@", lostPaymentLine)), new([]sentLine))
 		if err != nil || len(payments) != expectedCount {
 			t.Errorf("layout %q gives %d payments and error %v, expected %d", layout, len(payments), err, expectedCount)
 		}
@@ -35,7 +35,7 @@ func TestEmptyFileIsNoListOfLostPayments(t *testing.T) {
 	if err := os.WriteFile(path, []byte("\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := readLostPayments("acme", []string{path}, signersByPayload{}); !strings.Contains(fmt.Sprint(err), "is empty") {
+	if _, _, err := readLostPayments("acme", []string{path}, new([]sentLine)); !strings.Contains(fmt.Sprint(err), "is empty") {
 		t.Errorf("readLostPayments = %v, expected an error about the empty file", err)
 	}
 }
@@ -50,7 +50,7 @@ func TestInvalidLostPaymentNamesItsLine(t *testing.T) {
 		"[" + lostPaymentLine: "line 3: expected a JSON object",
 		lostPaymentLine[:20]:  "line 3: expected a JSON object",
 	} {
-		if _, _, err := parseLostPayments("acme", []byte(lostPaymentLine+"\n\n"+line), signersByPayload{}); !strings.Contains(fmt.Sprint(err), expected) {
+		if _, _, err := parseLostPayments("acme", []byte(lostPaymentLine+"\n\n"+line), new([]sentLine)); !strings.Contains(fmt.Sprint(err), expected) {
 			t.Errorf("%s gives error %v, expected %q", line, err, expected)
 		}
 	}
@@ -67,10 +67,10 @@ func TestDroppedPaymentsFileGivesThePlansSeals(t *testing.T) {
 		expected := []api.LostPayment{{
 			Wallet: "w", RequestID: "order", Payee: seal.Payee, Amount: seal.Amount, Fee: seal.Fee, TransactionID: seal.ID[:], PayloadHash: api.Hash{2}, IsDropped: true,
 		}}
-		if payments, _, err := parseLostPayments("acme", line, signersByPayload{}); err != nil || !reflect.DeepEqual(payments, expected) {
+		if payments, _, err := parseLostPayments("acme", line, new([]sentLine)); err != nil || !reflect.DeepEqual(payments, expected) {
 			t.Errorf("%s gives %+v and error %v, expected %+v", line, payments, err, expected)
 		}
-		if payments, otherCount, err := parseLostPayments("other", line, signersByPayload{}); err != nil || len(payments) != 0 || otherCount != 1 {
+		if payments, otherCount, err := parseLostPayments("other", line, new([]sentLine)); err != nil || len(payments) != 0 || otherCount != 1 {
 			t.Errorf("another business gets %+v, %d other lines and error %v, expected only 1 other line", payments, otherCount, err)
 		}
 	}
@@ -91,7 +91,7 @@ func TestTransactionOfALineGivesItsPayloadHash(t *testing.T) {
 		}
 		parseLine := func(data []byte) ([]api.LostPayment, int, error) {
 			return parseLostPayments("acme", fmt.Appendf(nil, `{"wallet": "w", "request_id": "order", "payee": "%s", "amount": "1", "transaction": %q}`,
-				transfer.Payee, base64.StdEncoding.EncodeToString(data)), signersByPayload{})
+				transfer.Payee, base64.StdEncoding.EncodeToString(data)), new([]sentLine))
 		}
 		if payments, _, err := parseLine(transaction); err != nil || payments[0].PayloadHash != sha256.Sum256(payload) {
 			t.Errorf("%s: the payments are %+v with error %v, expected the hash of payload %x", chainID, payments, err, payload)
@@ -102,25 +102,15 @@ func TestTransactionOfALineGivesItsPayloadHash(t *testing.T) {
 	}
 }
 
-func TestLinesOfARequestIDStayInOnePart(t *testing.T) {
-	payments := make([]api.LostPayment, api.MaxLostPayments+1)
-	for _, expected := range []int{api.MaxLostPayments, api.MaxLostPayments - 1} {
-		payments[expected].RequestID = "last"
-		if actual := countLinesOfPart(payments); actual != expected {
-			t.Errorf("the first part has %d lines, expected %d", actual, expected)
-		}
-	}
-}
-
 func FuzzLostPayments(f *testing.F) {
 	f.Add("[" + strings.Replace(lostPaymentLine, `}`, `, "fee": 1, "transaction_id": "`+strings.Repeat("1", 64)+`"}`, 1) + "]" + lostPaymentLine)
 	f.Fuzz(func(t *testing.T, text string) {
-		payments, _, err := parseLostPayments("acme", []byte(text), signersByPayload{})
+		payments, _, err := parseLostPayments("acme", []byte(text), new([]sentLine))
 		if err != nil {
 			return
 		}
 		encoded, _ := api.Encode(payments)
-		if decoded, _, err := parseLostPayments("acme", encoded, signersByPayload{}); err != nil || !reflect.DeepEqual(decoded, payments) {
+		if decoded, _, err := parseLostPayments("acme", encoded, new([]sentLine)); err != nil || !reflect.DeepEqual(decoded, payments) {
 			t.Errorf("%s gives %+v and error %v, expected %+v", encoded, decoded, err, payments)
 		}
 	})
@@ -152,7 +142,7 @@ func buildLostTransactions(t testing.TB) map[api.Chain][][]byte {
 
 func parseLineWithTransaction(payee api.Address, amount string, transaction []byte) error {
 	_, _, err := parseLostPayments("acme", fmt.Appendf(nil, `{"wallet": "w", "request_id": "order", "payee": "%s", "amount": %q, "transaction": %q}`,
-		payee, amount, base64.StdEncoding.EncodeToString(transaction)), signersByPayload{})
+		payee, amount, base64.StdEncoding.EncodeToString(transaction)), new([]sentLine))
 	return err
 }
 
@@ -169,23 +159,6 @@ func TestLineMustHaveThePayeeAndAmountOfItsTransaction(t *testing.T) {
 				if !strings.Contains(fmt.Sprint(err), test.expected) {
 					t.Errorf("%s transaction %d with %+v gives error %v", chainID, index, test, err)
 				}
-			}
-		}
-	}
-}
-
-func TestLineMustNotHaveTheTransactionOfAnotherWallet(t *testing.T) {
-	for chainID, transactions := range buildLostTransactions(t) {
-		signers, sender := signersByPayload{}, api.Address{Chain: chainID, Bytes: [32]byte{1}}
-		payments, _, err := parseLostPayments("acme", fmt.Appendf(nil, `{"wallet": "w", "request_id": "order", "payee": "%s", "amount": "0", "transaction": %q}`,
-			sender, base64.StdEncoding.EncodeToString(transactions[0])), signers)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for senderID, expected := range map[string]string{"w": "<nil>", "": "<nil>", "other": `is one of wallet "other"`} {
-			err := checkSigners(&payments[0], signers[payments[0].PayloadHash], map[api.Address]string{sender: senderID})
-			if !strings.Contains(fmt.Sprint(err), expected) {
-				t.Errorf("%s: the sender %q gives error %v, expected %s", chainID, senderID, err, expected)
 			}
 		}
 	}

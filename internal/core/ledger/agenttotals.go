@@ -41,17 +41,6 @@ func (l *Ledger) markUnstoredSuccessors(w *state.Wallet, oldKey api.Key) {
 	}
 }
 
-// addLostAgentCharge adds charge to the totals of its agent and of the keys that may have inherited it, and sets its WalletVersion.
-func (l *Ledger) addLostAgentCharge(b *state.Business, w *state.Wallet, charge *record.Charge) {
-	amount, fee := api.Amount(charge.Amount), charge.Scope.SelectFee(policy.ScopeAgentFees, policy.ConvertFee(charge.Fee, w.ChainID))
-	if !l.hasRule(rule.RotationOverlap) {
-		l.chargeSuccessors(w, charge)
-		return
-	}
-	charge.WalletVersion = l.findLostChargeVersion(b, w, charge.Agent)
-	l.adjustAgentTotals(w, charge, func(totals *policy.AgentTotals) { totals.Add(amount, fee, charge.Time) })
-}
-
 // findLostChargeVersion returns the earliest version of w's policy that a lost payment of agent counts under. The payment may
 // have preceded the rotations since the latest recovery, and those since the agent's last seal.
 func (l *Ledger) findLostChargeVersion(b *state.Business, w *state.Wallet, agent api.Key) uint64 {

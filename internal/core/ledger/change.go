@@ -24,6 +24,10 @@ func (l *Ledger) commitChange(b *state.Business, c *record.Change) {
 	if l.storeChange(b, c); isTargetFrozen(b, w, c) {
 		l.recordFrozenVersion(b, c, wasFrozen)
 	}
+	if c.Kind == api.ChangeWalletPolicy || c.Kind == api.ChangeCreateWallets {
+		//guard:effect I4 TestEditAfterAListNeedsAnotherList
+		l.countWalletEdit(b)
+	}
 	switch c.Kind {
 	case api.ChangeCreateWallets:
 		l.createWallets(b, c.Created)
@@ -80,7 +84,6 @@ func (l *Ledger) storeChange(b *state.Business, c *record.Change) {
 		previous := w.Policy
 		w.SetPolicy(policy.NewWallet(l.store.DescribeChange(c, l.meta.Head.Time).WalletPolicy))
 		l.recordPayeeEdit(b, w, previous)
-		l.recordGroupEdit(b, w, previous.Group)
 		l.reportRemovedKeys(b.ID, c.Wallet, previous.Agents, l.listUnexpiredAgents(w))
 		l.countDependencies(b, w.Policy, 1)
 		links.InWallet, w.LastChange = w.LastChange, sequence

@@ -130,7 +130,7 @@ func (l *Ledger) checkWalletPolicy(request *logformat.Request) state.ChangeCheck
 		removedKey, schema := policy.FindRemovedKey(&w.Policy.WalletPolicy, document)
 		problem = cmp.Or(l.checkSchemaFirst(request, removedKey, schema), l.checkBaseHash(request, func() api.Hash { return policy.HashWallet(&w.Policy.WalletPolicy) }),
 			newInvalidRequest(b.Policy.CheckWallet(document)), l.checkPolicySchema(request, removedKey, schema), l.checkFreezeOrder(b, request, w.Policy.Version, w.Policy.Frozen),
-			l.checkEditBase(b, request, w.Fields), l.checkLostAgentsKnown(b, w, document), l.checkLostGroupCount(b, w, document))
+			l.checkEditBase(b, request, w.Fields), l.checkLostAgentsKnown(b, w, document))
 	}
 	return state.ChangeCheck{Problem: problem, Business: b}
 }

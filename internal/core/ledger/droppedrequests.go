@@ -96,5 +96,5 @@ func (l *Ledger) applyDroppedRequest(r *lostRequest, request *logformat.DroppedS
 	l.reserveLostBytes(r, request.PayloadHash)
 	previousAmount := r.ComputeUncharged().Amount
 	r.Dropped = r.Dropped.Max(record.Cost{Amount: uint64(request.Amount), Fee: request.Fee})
-	l.saveDoubtfulRequest(r, previousAmount)
+	l.saveDoubtfulRequest(r, describeDroppedSeal(request), previousAmount)
 }

@@ -2,24 +2,10 @@ package ledger
 
 import (
 	"testing"
-	"time"
 
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
-
-func TestLostPaymentAfterARollbackCountsOnlyForItsAgent(t *testing.T) {
-	f := newFixture(t)
-	f.limitAgent(agent1, 1000, 100)
-	f.recoverShard(logformat.Recovery{})
-	// The admin repeats the lost history in its order.
-	f.rotateKey(agent1, admin2)
-	f.limitAgent(agent1, 1000, 100)
-	f.listLostPayment(agent1, "lost", 60)
-	f.limitAgent(admin2, 1000, 100)
-	f.expect(f.unfreezeBusiness(), "ok")
-	knownbug.ExpectFailure(t, compareSummary(f.pay(admin2, "order", 0, 50), "signing"))
-}
 
 func TestRollbackBeforeTheUpgradeCountsNothingTwice(t *testing.T) {
 	f := newFixtureOfVersion(t, logformat.EntryVersion4)
@@ -31,18 +17,6 @@ func TestRollbackBeforeTheUpgradeCountsNothingTwice(t *testing.T) {
 	f.entryVersion = 0
 	f.rotateKey(agent1, admin2)
 	knownbug.ExpectFailure(t, compareSummary(f.pay(admin2, "third", 0, 50), "signing"))
-}
-
-func TestSealThatVersion4DiscardedCountsOnceForItsAgent(t *testing.T) {
-	f := newFixtureOfVersion(t, logformat.EntryVersion4)
-	f.limitAgent(agent1, 1000, 150)
-	f.sealPayment("uncommitted", 100)
-	f.recoverShard(logformat.Recovery{})
-	f.entryVersion = 0
-	f.advance(time.Hour) // The fixture starts shortly before midnight.
-	f.reconcileAndUnfreeze()
-	f.expect(f.reserve("excess", 51), "agent_total_cap_exceeded")
-	knownbug.ExpectFailure(t, compareSummary(f.reserve("rest", 50), "signing"))
 }
 
 // The second rotation replaces the only record of the first.

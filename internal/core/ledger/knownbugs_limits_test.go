@@ -39,14 +39,14 @@ func TestRateLimitFollowsThePaymentsTimestampWhileLogTimeLags(t *testing.T) {
 	knownbug.ExpectFailure(t, compareSummary(f.reserve("later", 1), "signing"))
 }
 
-func TestLostPaymentOfAKeyThatWasAddedAgainCountsForNoSuccessor(t *testing.T) {
-	f, lost := newFixture(t), newLostPayment("lost", 90)
-	f.limitAgent(agent1, 100, 100)
-	f.rotateKey(agent1, admin2)
-	f.limitAgent(agent1, 100, 100)
+// The charges of entry version 5 are no offsets, so no list replaces them.
+func TestListLowersALineOfAnEarlierRelease(t *testing.T) {
+	f := newFixtureOfVersion(t, logformat.EntryVersion5)
+	f.limitAgent(agent1, 1000, 100)
 	f.recoverShard(logformat.Recovery{})
-	lost.Agent = agent1.key
-	f.reconcileAndUnfreeze(lost)
-	f.limitAgent(admin2, 100, 100)
-	knownbug.ExpectFailure(t, compareSummary(f.pay(admin2, "successor", 0, 100), "signing"))
+	f.listLostPayment(agent1, "lost", 100)
+	f.entryVersion = 0
+	f.listLostPayment(agent1, "lost", 0)
+	f.expect(f.unfreezeBusiness(), "ok")
+	knownbug.ExpectFailure(t, compareSummary(f.reserve("order", 100), "signing"))
 }

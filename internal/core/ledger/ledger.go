@@ -244,6 +244,10 @@ func (l *Ledger) upgradeState(previous logformat.EntryVersion) {
 		//guard:effect I4 TestMonthlyCapCountsPaymentsFromBeforeTheUpgrade
 		l.deriveMonthTotals()
 	}
+	if isNew(rule.Offsets) {
+		//guard:effect I4 TestRecoveryOfAnEarlierVersionIsReconciledWithOffsets
+		l.convertDoubtfulQueues()
+	}
 }
 
 func truncate[T any](items []T) []T {

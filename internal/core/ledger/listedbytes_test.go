@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
@@ -173,9 +174,7 @@ func TestLineWithOtherBytesCountsBesideASealOfThePlan(t *testing.T) {
 				lines = nil
 			}
 			f.recoverWithSeals(seal)
-			list := f.newReconciliation()
-			list.Payments, list.CountsOnlyListed = append(list.Payments, lines...), test.countsOnlyListed
-			f.sendListLikeTheCLI(list)
+			f.expect(f.sendPlan(reconcile.Options{CountsOnlyListed: test.countsOnlyListed}, lines...), "ok")
 			f.expectBudget(test.expected, 0)
 		}
 	}
@@ -183,7 +182,7 @@ func TestLineWithOtherBytesCountsBesideASealOfThePlan(t *testing.T) {
 
 // The second seal shows that the line is no further transaction, which lowers what the reconciliation has left to count.
 func TestSealWithTheBytesOfALineLeavesABoundedUnreconciledAmount(t *testing.T) {
-	f := newFixture(t)
+	f := newFixtureOfVersion(t, logformat.EntryVersion5)
 	first, _ := newSealWithBytes("first")
 	second, _ := newSealWithBytes("second")
 	f.recoverWithSeals()

@@ -48,7 +48,9 @@ func (l *Ledger) consumeSealsOfLostBusiness(b *state.Business, creation *logform
 	if l.hasRule(rule.PlatformConfirmations) && (l.AwaitsPlatform() || !isNew) {
 		//guard:effect I3 TestBusinessThatIsCreatedBeforeTheConfirmationMustReconcile
 		l.setBusinessField(b, record.TagMayBeLost, 1)
-		l.setBusinessField(b, record.TagPayeeBaseline, l.meta.Head.Index)
+		if !l.hasRule(rule.Offsets) {
+			l.setBusinessField(b, record.TagPayeeBaseline, l.meta.Head.Index)
+		}
 	}
 	for serial := range l.countLostBusinessKeys(b.ID) {
 		l.store.DecodeRequired(l.makeLostBusinessKey(b.ID, serial), func(d *codec.Decoder) {

@@ -16,8 +16,8 @@ import (
 func TestLostPaymentCountsAsUnlistedInEitherOrder(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const payeeCount = 3
-	for seed := range uint64(60) {
-		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(120) {
+		f, random := newFixtureOfVersion(t, []logformat.EntryVersion{logformat.EntryVersion5, 0}[seed/60]), rand.New(rand.NewPCG(seed, 0))
 		f.setUnlistedPayees(&api.UnlistedPayees{PerPaymentLimit: 100, DailyCap: 1000})
 		own, members, usesList := []int{0, 1, 2}, []int{0, 1, 2}, true
 		toAddresses := func(payees []int) (addresses []api.Address) {
@@ -60,7 +60,9 @@ func TestLostPaymentCountsAsUnlistedInEitherOrder(t *testing.T) {
 		var lines [payeeCount]api.LostPayment
 		for step := range 12 {
 			if payee := random.IntN(payeeCount); random.IntN(2) == 0 {
-				drawEdit()
+				if drawEdit(); f.usesOffsets() { // The unfreeze needs this list.
+					f.expect(f.reconcile(), "ok")
+				}
 			} else {
 				line := newLostPayment(fmt.Sprint("lost-", payee), api.Amount(1+random.IntN(10)*12+step))
 				if line.Payee, line.IsUnlistedPayee = newPayee(payee), lines[payee].IsUnlistedPayee; random.IntN(4) == 0 {
@@ -83,7 +85,7 @@ func TestLostPaymentCountsAsUnlistedInEitherOrder(t *testing.T) {
 }
 
 func TestRepeatedRemovalOfAPayeeUsesTheUnlistedCaps(t *testing.T) {
-	f, lost := newFixture(t), newLostPayment("lost", 100)
+	f, lost := newFixtureOfVersion(t, logformat.EntryVersion5), newLostPayment("lost", 100)
 	f.setUnlistedPayees(&api.UnlistedPayees{PerPaymentLimit: 100, DailyCap: 100})
 	f.recoverShard(logformat.Recovery{})
 	lost.Fee = 5000
@@ -99,7 +101,7 @@ func TestRepeatedRemovalOfAPayeeUsesTheUnlistedCaps(t *testing.T) {
 
 func TestAgentLimitsWaitForTheAgentsOfLostPayments(t *testing.T) {
 	for _, namesAgent := range []bool{false, true} {
-		f, lost := newFixture(t), newLostPayment("lost", 90)
+		f, lost := newFixtureOfVersion(t, logformat.EntryVersion5), newLostPayment("lost", 90)
 		f.recoverShard(logformat.Recovery{})
 		f.expect(f.reconcile(lost), "ok")
 		f.expect(f.editWallet(func(p *api.WalletPolicy) {

@@ -2,14 +2,12 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
-	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
@@ -59,36 +57,6 @@ func (r *lostRequest) isOwnTransaction(id api.TransactionID) bool {
 		bytes.Equal(id, p.Wallet.Chain.DeriveTransactionID(p.Transaction, p.Record.Signature))
 }
 
-// addLine keeps each transaction's first payee, its longest ID, and its largest cost in the latest list that names it.
-func (l *Ledger) addLine(r *lostRequest, line *api.LostPayment) {
-	added := record.ListedTransaction{
-		ID: line.TransactionID, Payee: line.Payee, ListSequence: r.business.GetLastChange(api.ChangeReconciliation), IsDropped: line.IsDropped,
-	}
-	if !l.hasOwnBytes(r.payment, line) {
-		added.Cost = record.GetLineCost(line)
-	}
-	// The dropped requests of a request ID have no seal's ID, and count as one payment whatever their payloads are.
-	if l.hasRule(rule.ListedPayloads) && (!line.IsDropped || len(line.TransactionID) > 0) {
-		added.PayloadHash = line.PayloadHash
-	}
-	switch known := r.findListed(line); {
-	case known != nil:
-		if known.ListSequence == added.ListSequence {
-			added.Cost = added.Max(known.Cost)
-		}
-		if len(known.ID) > len(added.ID) {
-			added.ID = known.ID
-		}
-		added.Payee, added.IsDropped = known.Payee, added.IsDropped || known.IsDropped
-		added.PayloadHash = cmp.Or(added.PayloadHash, known.PayloadHash)
-		*known, r.payee = added, added.Payee
-	case len(r.Listed) < maxIDsPerLostRequest:
-		r.Listed = append(r.Listed, added)
-	default:
-		r.Overflow = r.Overflow.Add(added.Cost)
-	}
-}
-
 // consumeRequestID stores a payment for which record.Payment.IsLost holds. r must have no payment.
 func (l *Ledger) consumeRequestID(r *lostRequest, amount api.Amount, fields codec.Fields) {
 	b, head := r.business, l.meta.Head
@@ -135,21 +103,31 @@ func (l *Ledger) endWithUnknownOutcome(p *Payment) {
 
 func (l *Ledger) saveLostRequest(r *lostRequest) { l.store.SetShared(r.key[:], r.Append(nil)) }
 
-// saveDoubtfulRequest stores r and queues it for the next reconciliation. The queue already holds previousAmount of it.
-func (l *Ledger) saveDoubtfulRequest(r *lostRequest, previousAmount uint64) {
-	l.saveLostRequest(r)
-	b := r.business
-	count, total := b.Fields.GetUint(record.TagDoubtfulCount), record.Cost{Amount: b.Fields.GetUint(record.TagDoubtfulAmount)}
-	l.store.SetShared(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, count),
-		append(codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(nil, r.walletID), r.requestID), r.payee), r.agent[:]...))
-	l.setBusinessField(b, record.TagDoubtfulCount, count+1)
-	l.setBusinessField(b, record.TagDoubtfulAmount, total.Add(r.ComputeUncharged().Subtract(record.Cost{Amount: previousAmount})).Amount)
+func newSealCharge(sealed *record.Payment) *record.Charge {
+	return &record.Charge{
+		Payee: sealed.Intent.Payee, Agent: sealed.Agent, Scope: sealed.GetScope(), WalletVersion: sealed.PolicyVersion.Wallet,
+		Group: sealed.GetGroup(), IsInternal: sealed.GetPayeeWallet() != "",
+	}
 }
 
-func (l *Ledger) loadDoubtfulRequest(b *state.Business, serial uint64) (walletID, requestID string, payee api.Address, agent api.Key) {
-	l.store.DecodeRequired(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial), func(d *codec.Decoder) {
-		walletID, requestID, payee = d.ReadString(), d.ReadString(), d.ReadAddress()
-		d.ReadFixed(agent[:])
-	})
-	return walletID, requestID, payee, agent
+// getSealCharge requires SealedAt. Entry version 4 stored no SealCharge, and a step of a settlement reads no payment. The scope
+// is then empty, which selects only the totals that have every seal.
+func (r *lostRequest) getSealCharge() *record.Charge {
+	switch {
+	case r.SealCharge != nil:
+		return r.SealCharge
+	case r.payment != nil:
+		return newSealCharge(&r.payment.Record)
+	}
+	return &record.Charge{Payee: r.payee, Agent: r.agent}
+}
+
+// chargeSealInWindows handles an uncommitted seal of the current day, which only the sliding windows lack.
+func (l *Ledger) chargeSealInWindows(r *lostRequest) {
+	if w, now := r.wallet, l.meta.Head.Time; r.SealedAt != 0 && policy.GetNextMidnight(r.SealedAt) > now && w != nil {
+		//guard:effect I4 TestDiscardedSealCountsInTheRollingCapFromTheReconciliationOn
+		w.Spending.ChargeWindows(w.Policy, api.Amount(r.Open.Amount), now)
+		l.markWalletDirty(w)
+		r.Charged = r.Open
+	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,7 +41,7 @@ func TestDroppedSealAndTheAdminsLineForItCountOnce(t *testing.T) {
 			f.recoverShard(recovery)
 			for _, id := range test.ids {
 				line := newLostPayment("order", 100)
-				line.TransactionID = id
+				line.TransactionID, line.IsDropped = id, slices.Equal(id, sealID) && name != "another signature"
 				f.expect(f.reconcile(line), "ok")
 			}
 			f.expectBudget(test.expected, 0)

@@ -43,5 +43,6 @@ func TestPayeeThatWasListedBetweenTwoRecoveriesCountsAsListedInTheSecond(t *test
 	f.expect(f.reconcile(second), "ok")
 	f.expectUnlistedBudget(0, 0)
 	f.editScopedCaps(func(p *api.WalletPolicy) { p.Payees = []api.Address{newPayee(0)} })
+	f.reconcileAndUnfreeze()
 	f.expectUnlistedBudget(7, 0)
 }

@@ -18,6 +18,8 @@ type model struct {
 	business api.BusinessPolicy
 	wallets  map[string]api.WalletPolicy
 	payments []*modelPayment
+	// walletEditCount counts the edits since the business was frozen.
+	walletEditCount uint64
 	// created holds the current entry's new payments by their ordinals, and roundHashes the first bytes of its rounds' hashes.
 	created     map[uint32]*modelPayment
 	roundHashes map[byte]bool

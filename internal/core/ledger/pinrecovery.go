@@ -55,7 +55,9 @@ func (l *Ledger) sealReportedVotes(p *Payment, sums []logformat.Sum) {
 	if l.hasAppliedFreezeAll {
 		phase, p.Pin.OpensOnlyIfListed = record.PhaseHeld, true
 	}
-	l.sealWithSums(p, sums, phase)
+	if l.sealWithSums(p, sums, phase); opensOnlyIfListed(p) {
+		l.queueHeldSeal(p)
+	}
 }
 
 // holdUntilListed takes a direct seal that is not known to be committed. Its signature may have been returned before the seal.
@@ -63,16 +65,19 @@ func (l *Ledger) holdUntilListed(p *Payment) {
 	l.releasePayment(p)
 	p.Pin.OpensOnlyIfListed = true
 	l.enterPhase(p, record.PhaseHeld)
+	l.queueHeldSeal(p)
 }
 
 func opensOnlyIfListed(p *Payment) bool { return p.Pin != nil && p.Pin.OpensOnlyIfListed }
 
-// endUnlistedSeals precedes the settlement of b's complete list.
+// endUnlistedSeals follows b's complete list.
 func (l *Ledger) endUnlistedSeals(b *state.Business) {
 	for _, p := range l.ListOpenPayments() {
 		//guard:require I3 TestListEndsOnlyTheUnlistedSealsOfItsBusiness only=Number
 		if opensOnlyIfListed(p) && p.Business.Number == b.Number {
+			walletID, requestID := p.Record.Wallet, p.Record.RequestID
 			l.endDoubtfulPayment(p)
+			l.replaceOffsets(l.loadLostRequest(b, walletID, requestID, api.Address{}, api.Key{}), nil) // Any other line would have ended p.
 		}
 	}
 }

@@ -51,7 +51,7 @@ func TestRecoveredVoteOpensOnlyIfItsSignatureIsListed(t *testing.T) {
 	f.expectImportableState()
 
 	firstPart := f.newReconciliation()
-	firstPart.HasMore = true
+	firstPart.HasMore, firstPart.Payments = true, []api.LostPayment{}
 	lastPart := f.newReconciliation(newSignedLine(listed, answer.Signature))
 	lastPart.Previous = f.expect(f.call(admin1, "POST", "/reconciliations", firstPart), "ok").Reconciliation.ID
 	f.expect(f.call(admin1, "POST", "/reconciliations", lastPart), "ok")

@@ -80,7 +80,9 @@ func (s *simulation) addWalletEdit(walletID string) {
 		document.Group = pick(s.random, "", "a", "a", "a", "b")
 	}
 	s.addRequest(s.sign(admin1, "PUT", path, document), func(*logformat.Request) string {
-		s.model.setWalletPolicy(walletID, document)
+		if s.model.setWalletPolicy(walletID, document); s.model.business.Frozen {
+			s.model.walletEditCount++
+		}
 		return "ok"
 	})
 }
@@ -112,7 +114,9 @@ func (s *simulation) addBusinessEdit() {
 		s.drawSharedCaps(&document)
 	}
 	s.addRequest(s.sign(admin1, "PUT", query, document), func(*logformat.Request) string {
-		s.model.business = document
+		if s.model.business = document; !document.Frozen {
+			s.model.walletEditCount = 0
+		}
 		s.model.recountApprovals()
 		return "ok"
 	})

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
@@ -52,7 +54,7 @@ func (h recoveryHistory) applyRandomRecovery() {
 
 func (h recoveryHistory) sendRandomList() {
 	h.call(admin1, "POST", "/freeze", nil)
-	list := h.newReconciliation()
+	list := api.Reconciliation{PolicyVersion: h.store.LoadBusiness("acme").Policy.Version, Payments: []api.LostPayment{}}
 	for range h.IntN(4) {
 		line := h.drawLineWithWallet()
 		line.TransactionID = line.TransactionID[:32*h.IntN(3)]
@@ -65,7 +67,14 @@ func (h recoveryHistory) sendRandomList() {
 	}
 	list.HasMore = h.IntN(5) == 0
 	list.CountsOnlyListed = !list.HasMore && h.IntN(4) == 0
-	h.sendListLikeTheCLI(list)
+	if !h.usesOffsets() {
+		h.expect(h.sendPart(list), "ok")
+	} else if plan, err := h.planList(list.Payments, reconcile.Options{CountsOnlyListed: list.CountsOnlyListed}); err == nil {
+		plan.Parts[0].HasMore = list.HasMore
+		h.expect(h.sendPart(plan.Parts[0]), "ok")
+	} else if !strings.Contains(err.Error(), "lacks agent") { // A reported seal of drawLine can lack one.
+		h.t.Fatal(err)
+	}
 	h.unfreezeBusiness()
 }
 
@@ -98,12 +107,14 @@ func (h recoveryHistory) sendRandomPayment() {
 // A recovery imports a copy only if its totals follow from its events, so every honest state must pass that check.
 func TestRandomRecoveriesLeaveAnImportableState(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(300) {
+	for seed := range uint64(400) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := recoveryHistory{newEmptyFixture(t, seed), rand.New(rand.NewPCG(seed, 1)), seed >= 200}
 			if seed >= 100 && seed < 250 {
 				h.entryVersion = logformat.EntryVersion4
+			} else if seed >= 300 {
+				h.entryVersion = logformat.EntryVersion5
 			}
 			for range h.IntN(3) {
 				h.applyRandomRecovery()

@@ -39,8 +39,8 @@ func (l *Ledger) GetBusinessBudget(caller api.Key, businessID string, now int64)
 		return nil, err
 	}
 	budget := l.store.DescribeBusinessBudget(b, now)
-	if l.awaitsReconciliation(b) {
-		budget.Unreconciled = new(api.Amount(b.Fields.GetUint(record.TagDoubtfulAmount)))
+	if budget.WalletEditCount = b.Fields.GetUint(record.TagWalletEditCount); l.awaitsReconciliation(b) {
+		budget.Unreconciled, budget.UnreconciledHash = new(api.Amount(b.Fields.GetUint(record.TagDoubtfulAmount))), getUnreconciledHash(b)
 	}
 	return budget, l.store.Err
 }

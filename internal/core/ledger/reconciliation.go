@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -10,9 +11,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 )
 
-// awaitsReconciliation reports whether b's admins have sent no complete list since a recovery froze or lost it.
+// awaitsReconciliation reports whether b's admins have sent no complete list since a recovery froze or lost it, or since outdateOffsets.
 func (l *Ledger) awaitsReconciliation(b *state.Business) bool {
-	return hasDoubtfulRequests(b) || l.mayHaveLostPayments(b) && b.Fields.GetUint(record.TagIsReconciled) == 0
+	return hasDoubtfulRequests(b) || b.Fields.GetUint(record.TagOffsetState) == offsetsOutdated || l.mayHaveLostPayments(b) && b.Fields.GetUint(record.TagIsReconciled) == 0
 }
 
 // hasDoubtfulRequests reports whether another log has, or may have, payments of b that no list has counted.
@@ -24,6 +25,11 @@ func hasDoubtfulRequests(b *state.Business) bool {
 func (l *Ledger) checkReconciled(b *state.Business, next *api.BusinessPolicy) *api.Problem {
 	if problem := checkSettled(b); problem != nil && !next.Frozen {
 		return problem
+	}
+	//guard:reject I4 TestEditAfterAListNeedsAnotherList
+	if !next.Frozen && (b.Fields.GetUint(record.TagOffsetState) == offsetsOutdated || outdatesOffsets(b, next)) {
+		return api.NewProblem(api.ProblemReconciliationRequired, "business %q has an edit after its list of lost payments, which may change the caps that "+
+			"they count against: make all edits while it is frozen, run `cuvane business reconcile` again, which needs no file, and then lift the freeze", b.ID)
 	}
 	//guard:reject I3 TestRecoveryRequiresReconciliationByTheQuorum
 	if l.hasRule(rule.Reconciliations) && !next.Frozen && l.awaitsReconciliation(b) {
@@ -63,7 +69,9 @@ func (l *Ledger) checkReconciliation(request *logformat.Request) state.ChangeChe
 	case !l.hasSentPart(b, request.Key, list.Previous):
 		problem = api.NewProblem(api.ProblemVersionConflict, "previous is %s: expected a part that is in effect or that key %s has sent", list.Previous, request.Key)
 	default:
-		problem = l.checkListedWallets(b, list.Payments)
+		if problem = l.checkListedWallets(b, list.Payments); problem == nil && l.hasRule(rule.Offsets) {
+			problem = l.checkOffsets(b, list)
+		}
 	}
 	return state.ChangeCheck{Problem: problem, Business: b}
 }
@@ -81,6 +89,8 @@ func (l *Ledger) hasSentPart(b *state.Business, admin api.Key, changeID api.Hash
 func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPayment) *api.Problem {
 	for i, p := range payments {
 		switch w := l.store.LoadWallet(b, p.Wallet); {
+		// A reported payment's wallet may be lost for good.
+		case p.IsDropped && p.Offsets != nil && !slices.ContainsFunc(p.Offsets, func(offset api.Offset) bool { return !offset.Counter.IsShared() }):
 		// A mistyped wallet ID would leave the real wallet's request ID unused.
 		//guard:reject I3 TestListWithAMissingWalletIsRejected
 		case w == nil:
@@ -89,8 +99,7 @@ func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPaymen
 		case w.ChainID != p.Payee.Chain:
 			return api.NewProblem(api.ProblemInvalidRequest, "payments[%d]: payee %s of request ID %q is a %s address, but wallet %q is on %s",
 				i, p.Payee, p.RequestID, p.Payee.Chain, p.Wallet, w.ChainID)
-		//guard:reject I4 TestLostPaymentsCountInScopedCaps
-		case len(w.Policy.AgentLimits) > 0 && p.Agent == api.Key{} && p.Amount > 0:
+		case len(w.Policy.AgentLimits) > 0 && p.Agent == api.Key{} && p.Amount > 0 && !l.hasRule(rule.Offsets):
 			return api.NewProblem(api.ProblemInvalidRequest,
 				"payments[%d]: request ID %q lacks agent, and wallet %q has agent_limits: give the key that made the payment, or an admin's to charge no agent",
 				i, p.RequestID, p.Wallet)
@@ -101,14 +110,6 @@ func (l *Ledger) checkListedWallets(b *state.Business, payments []api.LostPaymen
 		}
 	}
 	return cmp.Or(l.checkHeldSeals(b, payments), l.checkListReads(b, payments))
-}
-
-func (l *Ledger) isAmbiguousLine(w *state.Wallet, line *api.LostPayment) bool {
-	if !l.hasRule(rule.ListedPayloads) {
-		return false
-	}
-	earlier, _ := l.store.LoadLostRequest(w.WalletKey, line.RequestID)
-	return earlier.IsAmbiguous(line)
 }
 
 // reconcileBusiness puts a list into effect.
@@ -129,16 +130,23 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 	for i := range list.Payments {
 		l.applyLostPayment(b, &list.Payments[i], list.CountsOnlyListed)
 	}
+	if l.hasRule(rule.Offsets) {
+		//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
+		l.replaceListedOffsets(b, list.Payments)
+	}
 	//guard:reject I3 TestPartsOfAListTakeEffectInOrder
 	if list.HasMore {
 		return
 	}
 	//guard:effect I3 TestRecoveredVoteOpensOnlyIfItsSignatureIsListed
 	l.endUnlistedSeals(b)
-	if l.hasRule(rule.ReplacingLists) {
-		//guard:effect I4 TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend
+	switch {
+	case l.hasRule(rule.Offsets):
+		l.clearUnreconciled(b)
+		l.setBusinessField(b, record.TagOffsetState, min(b.Fields.GetUint(record.TagOffsetState), offsetsCurrent))
+	case l.hasRule(rule.ReplacingLists):
 		l.startSettlement(b, list.CountsOnlyListed)
-	} else {
+	default:
 		l.chargeDoubtfulRequests(b, list.CountsOnlyListed)
 	}
 	l.setBusinessField(b, record.TagIsReconciled, 1)
@@ -169,11 +177,10 @@ func (l *Ledger) applyLostPayment(b *state.Business, listed *api.LostPayment, co
 		//guard:effect I3 TestLaterListMarksWhatWasDecidedAfterTheRecovery
 		l.setBusinessField(b, record.TagEventCountAtRecovery, b.EventCount)
 	}
-	l.reserveLostBytes(r, listed.PayloadHash)
-	if l.hasRule(rule.ReplacingLists) {
-		l.replaceLine(r, listed, countsOnlyListed)
-	} else {
-		l.addLineIncrementally(r, listed)
+	if l.reserveLostBytes(r, listed.PayloadHash); !l.hasRule(rule.Offsets) {
+		l.chargeLine(r, listed, countsOnlyListed)
+	} else if r.OwnSealID != (api.Hash{}) {
+		l.saveLostRequest(r)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -19,16 +20,25 @@ func newLostPayment(requestID string, amount api.Amount) api.LostPayment {
 }
 
 func (f *fixture) newReconciliation(payments ...api.LostPayment) api.Reconciliation {
+	if f.usesOffsets() {
+		return must(f.planList(payments, reconcile.Options{})).Parts[0]
+	}
 	return api.Reconciliation{PolicyVersion: must(f.GetBusiness(admin1.key, "acme", f.now)).Version, Payments: payments}
 }
 
 func (f *fixture) reconcile(payments ...api.LostPayment) Outcome {
 	f.t.Helper()
+	if f.usesOffsets() {
+		return f.sendPlan(reconcile.Options{}, payments...)
+	}
 	return f.call(admin1, "POST", "/reconciliations", f.newReconciliation(payments...))
 }
 
-// unfreezeBusiness first sends any confirmation that the shard awaits.
+// unfreezeBusiness first sends any confirmation that the shard awaits, and the list that an edit has made necessary.
 func (f *fixture) unfreezeBusiness() Outcome {
+	if f.store.LoadBusiness("acme").Fields.GetUint(record.TagOffsetState) == offsetsOutdated {
+		f.expect(f.reconcile(), "ok")
+	}
 	if f.AwaitsPlatform() {
 		f.expect(f.submit(f.signConfirmation(platform)), "ok")
 	}
@@ -61,7 +71,7 @@ func TestRecoveryRequiresReconciliationByTheQuorum(t *testing.T) {
 	f.expect(f.unfreezeBusiness(), "pending")
 	f.expect(f.submit(f.signUnfreeze(admin2, "/freeze")), "ok")
 	history := must(f.openLister(admin1.key).ListHistory("", api.ChangeReconciliation, "", 10)).Items
-	expectEqual(t, "history", fmt.Sprint(len(history), history[0].ID, history[0].Reconciliation.Payments), fmt.Sprint(1, id, []api.LostPayment{first, second}))
+	expectEqual(t, "history", fmt.Sprint(len(history), history[0].ID, history[0].Reconciliation.Payments), fmt.Sprint(1, id, f.newReconciliation(first, second).Payments))
 	expectEqual(t, "pending changes", len(must(f.openLister(admin1.key).ListChanges("", 10)).Items), 0)
 }
 

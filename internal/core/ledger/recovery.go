@@ -15,7 +15,7 @@ import (
 
 // A recovery's entry has a FreezeAll, which ends the reservations, and a Recovery, which decides the unrecorded seals.
 // It has no timestamp, so it charges nothing: each request ID that another log may have signed is doubtful until the admins'
-// reconciliation. journal/reconciliation-list.md has the design.
+// reconciliation. journal/reconciliation-offsets.md has the design.
 
 // unchargedFields are those of a dropped seal's payment.
 var unchargedFields = codec.Fields("").WithUint(record.TagIsChargedLater, 1)
@@ -33,6 +33,7 @@ func (l *Ledger) mayHaveLostPayments(b *state.Business) bool {
 // updateDataLoss takes a change of b's policy to next, before it is in force.
 func (l *Ledger) updateDataLoss(b *state.Business, c *record.Change, next *api.BusinessPolicy) {
 	l.updateLostChargeFields(b, c, next)
+	l.updateOffsetState(b, next)
 	if c.FreezeAll != nil && l.hasRule(rule.UnknownOutcomes) {
 		l.store.Set(l.store.MakeBusinessKey(state.PrefixDataLoss, b.Number), nil)
 		//guard:effect I3 TestEachRecoveryNeedsItsOwnReconciliation
@@ -114,12 +115,12 @@ func (l *Ledger) endDoubtfulPayment(p *Payment) {
 		if p.Phase.HasSeal() && l.hasRule(rule.MovedSeals) {
 			r.SealCharge = newSealCharge(&p.Record)
 		}
-		if group := p.Record.GetGroup(); group != p.Wallet.Policy.Group {
-			//guard:effect I4 TestDoubtfulPaymentCountsInTheGroupOfItsReservation
-			l.addLostGroups(p.Business, p.Wallet, p.Wallet.Policy.Group, group)
+		if opensOnlyIfListed(p) { // The queue has its line.
+			l.saveLostRequest(r)
+		} else {
+			//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
+			l.saveDoubtfulRequest(r, describeOpenPayment(p), 0)
 		}
-		//guard:effect I4 TestRecoveryEndsOpenPaymentsWithAnUnknownOutcome
-		l.saveDoubtfulRequest(r, 0)
 	}
 	l.endWithUnknownOutcome(p)
 }
@@ -214,7 +215,7 @@ func (l *Ledger) applyDroppedSeal(seal *logformat.DroppedSeal) {
 	if l.hasRule(rule.ListedPayloads) && seal.PayloadHash != (api.Hash{}) {
 		r.SealPayloadHashes = appendWithinLimit(r.SealPayloadHashes, seal.PayloadHash)
 	}
-	l.saveDoubtfulRequest(r, previousAmount)
+	l.saveDoubtfulRequest(r, describeDroppedSeal(seal), previousAmount)
 }
 
 // getSealID returns the first 32 bytes of the signature that p's seal gives. A failed payment's record lacks them, so

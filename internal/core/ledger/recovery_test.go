@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -250,9 +251,7 @@ func TestDroppedSealIsConsumedAndChargedWhateverTheAdminsSend(t *testing.T) {
 func TestAdminsCanWaiveTheAmountOfAnInventedSeal(t *testing.T) {
 	f := newFixture(t)
 	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("invented", math.MaxUint64), newDroppedSeal("paid", 7)}})
-	list := f.newReconciliation(newLostPayment("paid", 7))
-	list.CountsOnlyListed = true
-	f.expect(f.call(admin1, "POST", "/reconciliations", list), "ok")
+	f.expect(f.sendPlan(reconcile.Options{CountsOnlyListed: true}, newLostPayment("paid", 7)), "ok")
 	f.expect(f.unfreezeBusiness(), "ok")
 	f.expectBudget(7, 0)
 	f.expectUnknownOutcome(f.reserve("invented", 1))

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"iter"
-	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -18,16 +17,11 @@ import (
 // hashLinesByRequest yields the key and the hash of the lines of each request ID in payments.
 func hashLinesByRequest(b *state.Business, payments []api.LostPayment) iter.Seq2[state.IndexKey, api.Hash] {
 	return func(yield func(state.IndexKey, api.Hash) bool) {
-		for rest := slices.SortedFunc(slices.Values(payments), api.CompareLostPayments); len(rest) > 0; {
-			first, count := &rest[0], 1
-			for count < len(rest) && rest[count].Wallet == first.Wallet && rest[count].RequestID == first.RequestID {
-				count++
-			}
-			key := state.MakeWalletIndexKey(state.PrefixReconciliation, state.WalletKey{BusinessNumber: b.Number, ID: first.Wallet}, first.RequestID)
-			if !yield(key, record.NewReconciliationChange(b.ID, &api.Reconciliation{Payments: rest[:count]}).ID) {
+		for lines := range api.GroupByRequest(payments) {
+			key := state.MakeWalletIndexKey(state.PrefixReconciliation, state.WalletKey{BusinessNumber: b.Number, ID: lines[0].Wallet}, lines[0].RequestID)
+			if !yield(key, record.NewReconciliationChange(b.ID, &api.Reconciliation{Payments: lines}).ID) {
 				return
 			}
-			rest = rest[count:]
 		}
 	}
 }

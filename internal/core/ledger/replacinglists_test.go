@@ -8,20 +8,10 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
-
-// sendListLikeTheCLI names the latest list if an equal one was replaced.
-func (f *fixture) sendListLikeTheCLI(list api.Reconciliation) {
-	f.t.Helper()
-	outcome := f.call(admin1, "POST", "/reconciliations", list)
-	if summarize(outcome) == "version_conflict" {
-		list.Previous = must(f.openLister(admin1.key).ListHistory("", api.ChangeReconciliation, "", 1)).Items[0].ID
-		outcome = f.call(admin1, "POST", "/reconciliations", list)
-	}
-	f.expect(outcome, "ok")
-}
 
 func TestReplacedListIsRejectedUntilItNamesTheLatest(t *testing.T) {
 	f := newFixture(t)
@@ -34,7 +24,7 @@ func TestReplacedListIsRejectedUntilItNamesTheLatest(t *testing.T) {
 	f.expect(f.call(admin1, "POST", "/reconciliations", low), "ok")
 	f.expect(f.submit(delayed), "version_conflict")
 	f.expectBudget(91, 0)
-	f.sendListLikeTheCLI(high)
+	f.expect(f.sendPart(high), "ok")
 	f.expectBudget(901, 0)
 	f.expect(f.call(admin3, "POST", "/reconciliations", high), "ok")
 }
@@ -53,22 +43,22 @@ func TestWalletThatVersion4ChargedOnlyToItsBusinessGetsItsLine(t *testing.T) {
 func TestLineOfOneSealLeavesTheOthersCounted(t *testing.T) {
 	f, second, other := newFixture(t), newDroppedSeal("order", 20), newLostPayment("single", 1)
 	second.ID, other.TransactionID = api.Hash{1}, newTransactionID("another signature")
-	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{newDroppedSeal("order", 100), second, newDroppedSeal("single", 300)}})
-	list := f.newReconciliation(newLostPayment("order", 5), other)
-	f.sendListLikeTheCLI(list)
-	f.expectBudget(420, 0)
-	list.CountsOnlyListed = true
-	f.sendListLikeTheCLI(list)
+	first := newDroppedSeal("order", 100)
+	first.PayloadHash, second.PayloadHash = api.Hash{1}, api.Hash{2}
+	f.recoverShard(logformat.Recovery{DroppedSeals: []logformat.DroppedSeal{first, second, newDroppedSeal("single", 300)}})
+	f.expect(f.reconcile(newLostPayment("order", 5), other), "ok")
+	f.expectBudget(5+20+300, 0)
+	f.expect(f.sendPlan(reconcile.Options{CountsOnlyListed: true}), "ok")
 	f.expectBudget(6, 0)
 }
 
 // The model is a map from each request ID to its latest line, or else to what the recovery knew of it.
 func TestRandomListsCountTheLatestLineOfEachRequestID(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	for seed := range uint64(40) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 2))
+			f, random := newFixtureOfVersion(t, []logformat.EntryVersion{0, logformat.EntryVersion5}[seed/40]), rand.New(rand.NewPCG(seed, 2))
 			f.advance(time.Hour) // The fixture starts shortly before midnight.
 			f.editScopedCaps(func(p *api.WalletPolicy) { p.DailyCap = 1_000_000 })
 			f.limitAgent(agent1, 1_000_000, 1_000_000)
@@ -93,23 +83,23 @@ func TestRandomListsCountTheLatestLineOfEachRequestID(t *testing.T) {
 				model[requestID], recovery.DroppedSeals = line, append(recovery.DroppedSeals, seal)
 			}
 			f.recoverShard(recovery)
-			var sent []api.Reconciliation
+			var sent [][]api.LostPayment
 			for round := range 40 {
 				if round == 1 {
 					f.createWallets(newWalletPolicy(), "late")
 				}
-				list := f.newReconciliation()
+				var lines []api.LostPayment
 				for _, requestID := range requestIDs {
 					if isLate := requestID == "late"; isLate && round == 1 || random.IntN(2) == 0 && (!isLate || round > 1) {
-						list.Payments = append(list.Payments, drawLine(requestID))
+						lines = append(lines, drawLine(requestID))
 					}
 				}
 				if round > 1 && random.IntN(3) == 0 {
-					list = sent[random.IntN(len(sent))]
+					lines = sent[random.IntN(len(sent))]
 				}
-				f.sendListLikeTheCLI(list)
-				sent = append(sent, list)
-				for _, line := range list.Payments {
+				f.expect(f.sendPart(f.newReconciliation(lines...)), "ok")
+				sent = append(sent, lines)
+				for _, line := range lines {
 					model[line.RequestID] = line
 				}
 				f.expectTotalsOfLines(model)

@@ -240,6 +240,7 @@ func (l *Ledger) usesLaterSyntax(request *logformat.Request) bool {
 		!l.hasRule(rule.FreezeIDs) && hasFreezeID(request) ||
 		!l.hasRule(rule.NamedBases) && hasBaseVersion(request) ||
 		!l.hasRule(rule.LostPolicyEdits) && statesPayeeClass(request.Reconciliation) ||
+		!l.hasRule(rule.Offsets) && usesOffsets(request) ||
 		!l.hasRule(rule.SharedCaps) && namesSharedCaps(request) ||
 		!l.hasRule(rule.WithdrawalDelays) && request.BusinessPolicy != nil && (request.HasBodyKey("withdrawal_delay_seconds") || request.HasBodyKey("withdrawal_payees")) ||
 		!l.hasRule(rule.InternalTransfers) && (request.PayeeWallet != "" || hasWalletPolicy(request, func(p *api.WalletPolicy) bool { return p.InternalTransfers != nil })) ||

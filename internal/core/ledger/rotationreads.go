@@ -39,7 +39,7 @@ func (l *Ledger) checkRotationReads(b *state.Business, rotation *api.AgentRotati
 	return nil
 }
 
-// checkListReads returns a problem if the charges and the refunds of lines would cross too many rotations. All their wallets must exist.
+// checkListReads returns a problem if the charges and the refunds of lines would cross too many rotations.
 func (l *Ledger) checkListReads(b *state.Business, lines []api.LostPayment) *api.Problem {
 	if len(lines) == 1 || !l.hasRule(rule.RotationOverlap) {
 		return nil
@@ -50,6 +50,9 @@ func (l *Ledger) checkListReads(b *state.Business, lines []api.LostPayment) *api
 	}
 	for i, line := range lines {
 		w := l.store.LoadWallet(b, line.Wallet)
+		if w == nil {
+			continue
+		}
 		if line.Agent != (api.Key{}) {
 			countReads(w, line.Agent, l.findLostChargeVersion(b, w, line.Agent))
 		}
@@ -57,6 +60,12 @@ func (l *Ledger) checkListReads(b *state.Business, lines []api.LostPayment) *api
 		for _, charge := range earlier.Charges {
 			if charge.Scope.Has(policy.ScopeAgentCaps) {
 				countReads(w, charge.Agent, charge.WalletVersion)
+			}
+		}
+		listed, _ := l.store.LoadListedRequest(w.WalletKey, line.RequestID)
+		for _, offset := range listed.Offsets {
+			if offset.Kind.IsAgent() {
+				countReads(w, offset.Agent, offset.WalletVersion)
 			}
 		}
 		//guard:reject I7 TestChangeCrossesABoundedNumberOfRotations

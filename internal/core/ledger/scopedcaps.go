@@ -75,22 +75,3 @@ func (l *Ledger) refundScopedCaps(w *state.Wallet, charge *record.Charge, amount
 		l.refundAgentCharge(w, charge, amount, charge.Scope.SelectFee(policy.ScopeAgentFees, fee))
 	}
 }
-
-// findLostScope returns the scope of r's charge of cost. It does not depend on the presence of the limits, because the lost log
-// may have added them, nor on an explicit fee cap, which it may have removed.
-func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost, isUnlisted bool) (scope policy.Scope) {
-	if isUnlisted {
-		scope = policy.ScopeUnlistedCap
-	}
-	if r.agent != (api.Key{}) {
-		scope |= policy.ScopeAgentCaps
-	}
-	if cost.Fee > 0 && l.hasRule(rule.ScopedFeeCaps) {
-		scope |= policy.SelectFeeScope(r.wallet.Policy, scope)
-		if l.hasRule(rule.LostFeeScopes) {
-			//guard:effect I4 TestLostFeeCountsWheneverTheRemovalOfAFeeCapIsRepeated
-			scope |= policy.ScopeMonthFees | policy.ScopeSharedFees
-		}
-	}
-	return scope
-}

@@ -31,15 +31,11 @@ func (l *Ledger) chargeCounters(b *state.Business, group string, amount, fee api
 	}
 }
 
-// refundCounters removes amount and fee, which are a part of charge. w is nil if charge.IsBusinessOnly.
-func (l *Ledger) refundCounters(b *state.Business, w *state.Wallet, charge *record.Charge, amount, fee api.Amount) {
+// refundCounters removes amount and fee, which are a part of charge.
+func (l *Ledger) refundCounters(b *state.Business, charge *record.Charge, amount, fee api.Amount) {
 	if l.markBusinessDirty(b); charge.IsInternal {
 		//guard:effect I4 TestRefundOfAnInternalTransferLeavesTheSharedTotals
 		amount = 0
-	}
-	if charge.Baseline != 0 {
-		//guard:effect I4 TestLostPaymentCountsInEachGroupOfItsWallet
-		l.updateLostGroups(b, w, charge.Baseline, func(counters policy.Counters) { counters.Refund(amount, fee, charge.Time) })
 	}
 	// deriveMonthTotals has found only the amounts of wallets.
 	if uint64(charge.Time) <= l.meta.Fields.GetUint(record.TagMonthCountStart) {

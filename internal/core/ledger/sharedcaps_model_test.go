@@ -43,6 +43,7 @@ func (m *model) computeBusinessBudget() api.Budget {
 	budget := api.Budget{
 		Day: record.ConvertTime(m.now).Format(time.DateOnly), DailyCap: total.DailyCap, MonthlyCap: total.MonthlyCap, IsBusinessFrozen: m.business.Frozen,
 		Signed: total.Signed, SignedInMonth: &total.SignedInMonth, Reserved: total.Reserved, Remaining: total.Remaining, LimitedBy: total.LimitedBy,
+		WalletEditCount: m.walletEditCount,
 	}
 	if len(m.business.Groups) > 0 {
 		budget.Groups = make(map[string]api.GroupBudget)

@@ -332,19 +332,6 @@ func TestDoubtfulPaymentCountsInTheGroupOfItsReservation(t *testing.T) {
 	expectEqual(t, "signed_in_month", *f.getBusinessBudget().SignedInMonth, 110)
 }
 
-func TestWalletJoinsBoundedGroupsBeforeTheUnfreeze(t *testing.T) {
-	f, names := newFixture(t), strings.Split("abcdefghijklmnop", "")
-	f.expect(f.setGroups(api.GroupLimits{}, names...), "ok")
-	f.recoverShard(logformat.Recovery{})
-	for _, name := range names[1:] {
-		f.expect(f.moveWallet("w", name), "ok")
-	}
-	f.expect(f.moveWallet("w", "a"), "invalid_request")
-	f.expect(f.moveWallet("w", "b"), "ok")
-	f.reconcileAndUnfreeze()
-	f.expect(f.moveWallet("w", "a"), "ok")
-}
-
 func TestPredictionCountsWhatMayReachAGroup(t *testing.T) {
 	f := newGroupFixture(t, api.GroupLimits{DailyCap: new(api.Amount(100))})
 	f.createWallets(newWalletPolicy(), "outside")

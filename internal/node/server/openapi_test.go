@@ -38,7 +38,7 @@ func TestSpecificationListsFieldsOfTypes(t *testing.T) {
 		api.Person{}, api.Passkey{}, api.Directory{},
 		api.Suspension{}, api.SuspensionRequest{}, api.DeniedPayees{}, api.DeniedPayeesChange{}, api.Usage{},
 		api.AuditHead{}, api.AuditPage{}, api.BusinessSummary{}, api.AgentRotation{}, api.Withdrawal{}, api.WithdrawalTransaction{}, api.TransactionLimits{},
-		api.Reconciliation{}, api.ReconciliationResult{}, api.LostPayment{}, api.EpochProposal{}, api.EpochProposalResult{}, api.EndangeredWallets{},
+		api.Reconciliation{}, api.ReconciliationResult{}, api.LostPayment{}, api.Offset{}, api.EpochProposal{}, api.EpochProposalResult{}, api.EndangeredWallets{},
 		api.Totals{}, api.PaymentSum{},
 	} {
 		var names, required []string
@@ -134,7 +134,8 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(200, admin, "POST", businessPath+"/freeze", nil, `"frozen":true`)
 	decode[api.BusinessFreeze](f.expect(200, f.PlatformKey, "POST", businessPath+"/freeze", nil, `"frozen":true`)) // It rejects any other key.
 	f.expect(200, admin, "GET", businessPath, nil, `"version":3`)
-	list := api.Reconciliation{PolicyVersion: 3, Payments: []api.LostPayment{{Wallet: "travel", RequestID: "lost", Payee: payee, TransactionID: make([]byte, 64)}}}
+	f.expect(200, admin, "GET", businessPath+"/unreconciled", nil, `"items":[]`)
+	list := api.Reconciliation{PolicyVersion: 3, Payments: []api.LostPayment{{Wallet: "travel", RequestID: "lost", Payee: payee, TransactionID: make([]byte, 64), Offsets: []api.Offset{{Counter: api.CounterWallet}}}}}
 	f.expect(202, admin, "POST", businessPath+"/reconciliations", list, `"kind":"reconciliation"`)
 	f.expect(200, secondAdmin, "POST", businessPath+"/reconciliations", list)
 	f.expect(200, admin, "GET", businessPath+"/payments?status=failed", nil, `"lost_transaction_ids"`)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/ledger/query"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
@@ -19,4 +20,9 @@ func checkListedTransactions(request *logformat.Request) *api.Problem {
 		}
 	}
 	return nil
+}
+
+func prepareListUnreconciled(_ *call, q *queryParser) (reader, error) {
+	cursor, limit := q.takeText("cursor"), q.takeLimit()
+	return reader{list: func(l *query.Lister) (any, error) { return l.ListUnreconciled(cursor, limit) }}, nil
 }

@@ -34,10 +34,7 @@ func TestReconciliationEndsAWithdrawalFromAnEmptyWallet(t *testing.T) {
 	must(f.admin.CreateWallets(t.Context(), business, []api.NewWallet{{ID: "absent", Chain: api.ChainSolana, Policy: f.newWalletPolicy(1)}}))
 	f.runAdminCommand(business, "is reconciled", reconcileArguments...)
 	f.runAdminCommand(business, ",absent,order-1999,failed,", "export")
-	waiverArguments := []string{"business", "reconcile", "--yes", "--count-only-listed"}
-	f.runCommand(1, "waives no payment", append(waiverArguments, "--profile", "test", "--key", keyFile, "--business", business)...)
-	f.runAdminCommand(business, "waives no payment", append(waiverArguments, f.writeLostPayments(lost[:1]))...)
-	f.runAdminCommand(business, "needs no reconciliation", waiverArguments...)
+	f.runAdminCommand(business, "needs no reconciliation", "business", "reconcile", "--yes", "--count-only-listed")
 
 	expectFailedWithdrawal := func() {
 		const exitFailed = 10

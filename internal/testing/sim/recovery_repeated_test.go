@@ -232,7 +232,7 @@ func (s *scenario) confirmRestrictions() {
 func (s *scenario) reconcileAndUnfreeze(payments ...api.LostPayment) {
 	s.confirmRestrictions()
 	policy, path := *s.listPolicyChanges()[0].BusinessPolicy, s.businesses[0].getPath()
-	s.submitChange(s.credentials.admin, "POST", path+"/reconciliations", &api.Reconciliation{PolicyVersion: policy.Version, Payments: payments}, func(response) {})
+	s.submitChange(s.credentials.admin, "POST", path+"/reconciliations", s.planList(payments), func(response) {})
 	s.waitForCalls(completionTimeout)
 	s.read(0, func(state *ledger.Ledger, now int64) (outcome ledger.Outcome, err error) {
 		outcome.BusinessPolicy, err = state.GetBusiness(s.credentials.admin.key, s.businesses[0].name, now)

@@ -17,3 +17,5 @@
 **Still open.** Without a line, such a seal counts twice for its agent. Only its event says whether its agent's total has it, and a refund without that knowledge could make the total too low. The steps of a settlement run in whatever entry comes next, so no leader has checked that the event can be read, and waiting for a store there would stop the whole shard. `ledger.TestSealThatVersion4DiscardedCountsOnceForItsAgent` is an expected failure.
 
 **Tests.** `ledger.TestDiscardedSealCountsOnceForItsAgent`, `ledger.TestListedSealThatVersion4DiscardedCountsOnceForItsAgent` and `ledger.TestDiscardedSealCountsOnceInItsMonth`.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

@@ -10,3 +10,5 @@ That fix stays, because its bug let money pass a cap, and this one only counts t
 **No fix was tried.** A lead: allow the flag in each part. Sending the line alone with `--count-only-listed` corrects the total.
 
 **Test.** `ledger.TestLastPartWaivesTheSealOfALineInAnEarlierPart` is expected to fail.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

@@ -9,3 +9,5 @@
 **Fix of the false success.** Without lines, the command now fails and names the correction: a line with the amount `"0"`. With lines it prints the same text before the confirmation and continues, because the flag still makes those lines replace several reports of their request IDs. `e2e.TestReconciliationEndsAWithdrawalFromAnEmptyWallet` checks both.
 
 **Still open.** The later list still waives nothing, and a direct API call gets no error. The ledger would have to keep the queue after the first list, and refund it in steps. That was not tried. `ledger.TestLaterListWaivesThePaymentsThatItOmits` expects the failure, and shows that lines with the amount zero refund both kinds of payment.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

@@ -13,3 +13,5 @@
 **Tests.** `cli.TestLineMustHaveThePayeeAndAmountOfItsTransaction`, `cli.TestLineMustNotHaveTheTransactionOfAnotherWallet` and `cli.FuzzTransactionOfALine`.
 
 **Later.** `cli.TestLineMustNotHaveTheEIP1559TransactionOfAnotherWallet` is an expected failure for that limit.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

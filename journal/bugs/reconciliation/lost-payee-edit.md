@@ -24,3 +24,5 @@ After a recovery, a payment to an unlisted payee reads one more key, and on the 
 **Tests.** `ledger.TestLostPaymentCountsAsUnlistedInEitherOrder`, `TestRepeatedRemovalOfAPayeeUsesTheUnlistedCaps` and `TestAgentLimitsWaitForTheAgentsOfLostPayments`.
 
 **Still open.** The default of a line without that key can refuse an allowed payment. "Add the payee, then pay" and "pay, then add" give the same list and edit, so no default is right for both. `ledger.TestLostPaymentToAPayeeOfALostEditUsesNoUnlistedCap` is an expected failure.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

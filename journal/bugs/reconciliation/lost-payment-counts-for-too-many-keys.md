@@ -11,3 +11,5 @@
 `ledger.TestLostPaymentOfAKeyThatWasAddedAgainCountsForNoSuccessor` is an expected failure for what remains open.
 
 **If the rotation and the return of A survived,** the recovery's `LossTime` could show that the lost payment followed both. That was rejected. It is an estimate, which a dishonest source or the loss of the stored approvals makes too late. A's payment from before the rotation would then be missing from B's total, and B could exceed its cap.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

@@ -17,3 +17,5 @@
 **Tests.** `ledger.TestLinesWithoutAnIDCountOnceForEachPayload`, `ledger.TestLineWithOtherBytesCountsBesideADroppedSeal`, `ledger.TestLineThatCouldReplaceSeveralTransactionsIsRejected`, and the seeded `ledger.TestRandomLinesCountEachPayloadOnce`.
 
 **Later.** `ledger.TestLineWithOtherBytesCountsBesideALineOfVersion4` and `ledger.TestLineWithOtherBytesCountsBesideASealOfVersion4` are expected failures for those limits.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

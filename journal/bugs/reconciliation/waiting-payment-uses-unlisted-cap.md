@@ -9,3 +9,5 @@
 **Why it is open.** Keeping the payment's last scope would let money pass the cap. The lost log may have an approval, an edit that removes `required_approvals`, and a seal, which then counts in the cap. A recovery that loses those has the same state and the same list as one that loses nothing. `ledger.TestWaitingPaymentThatALostEditMayHaveAllowedUsesTheUnlistedCap` runs both histories. So no rule is exact, and the ledger takes the side on which no cap is exceeded. Only the admins know of a lost edit, and `ledger.TestAdminsKeepAWaitingPaymentOutOfTheUnlistedCap` shows the two ways in which they can say so.
 
 **Test.** `ledger.TestWaitingPaymentUsesNoUnlistedCapAfterARecovery` expects the failure.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

@@ -8,3 +8,5 @@
 - **Cost:** a few bytes for each such payee.
 - **Test:** `ledger.TestPayeeThatWasListedBetweenTwoRecoveriesCountsAsListedInTheSecond`.
 - **Later:** `ledger.TestPayeeThatWasAddedAgainBetweenTwoRecoveriesCountsAsListedInTheSecond` is an expected failure for what remains.
+
+**Entry version 6.** [Offsets](../../reconciliation-offsets.md) replace this accounting, and those expected failures are now ordinary tests.

@@ -29,6 +29,7 @@ import type {
   DeniedPayees,
   Intent,
   NewWallet,
+  LostPayment,
   Page,
   Payment,
   PaymentStatus,
@@ -275,7 +276,8 @@ export class Client {
 
   /**
    * Adds the caller's vote for a list of the payments that a recovery has lost, and returns its change ID. Once it
-   * resolves, they count against the caps, and none of their request IDs is signed again. The business must be frozen.
+   * resolves, their offsets count against the caps, and none of their request IDs is signed again. The business must be
+   * frozen.
    */
   reconcile(
     business: string,
@@ -428,6 +430,11 @@ export class Client {
   /** Lists the admin changes that wait for more admins. */
   listChanges(business: string): List<Change> {
     return this.#createList([business], { suffix: "/changes" });
+  }
+
+  /** Lists the payments that were open or reported at a recovery, which the next {@link reconcile} must consider. */
+  listUnreconciled(business: string): List<LostPayment> {
+    return this.#createList([business], { suffix: "/unreconciled" });
   }
 
   /** Lists the admin changes that took effect, newest first, optionally those of one wallet or of one kind. */

@@ -44,18 +44,32 @@ export interface LostPayment {
   payee: string;
   /** Zero for a withdrawal. */
   amount: Amount;
-  /** The key that made the payment. A wallet with `agent_limits` requires it, unless `amount` is zero. */
+  /** The key that made the payment. An offset of an agent requires it. */
   agent?: PublicKey;
-  /** Whether it counted for `unlisted_payees`. By default it does, unless its payee has been listed ever since the recovery. */
+  /** All that the line counts. A request needs it. The lines of a request ID replace its earlier offsets. */
+  offsets?: Offset[];
+  /** The cluster only stores these three, from which `cuvane business reconcile` computes `offsets`. */
   unlisted_payee?: boolean;
+  groups?: string[];
+  successors?: boolean;
   /** In lamports or wei. */
   fee?: Uint64;
-  /** The chain's ID of the transaction, or the wallet's signature in the chain's notation. Each counts once. */
+  /** The chain's ID of the transaction, or the wallet's signature in the chain's notation. */
   transaction_id?: string;
   /** The SHA-256 of the signed message on Solana, or of the signed digest on Base. No other request ID can have those bytes. */
   payload_hash?: string;
-  /** The line is from an operator's file, and `transaction_id` is its `seal_id`, if it has one. */
+  /** It was open at the recovery, or operators reported it. `transaction_id` is its `seal_id`, if it has one. */
   dropped?: boolean;
+}
+
+/** What a {@link LostPayment} adds to one counter. */
+export interface Offset {
+  /** `agent` includes the keys that have replaced the line's agent by rotation, and `agent_key` does not. */
+  counter: "wallet" | "unlisted_payees" | "agent" | "agent_key" | "business" | "group";
+  group?: string;
+  amount: Amount;
+  /** In lamports or wei. */
+  fee?: Uint64;
 }
 
 export interface Reconciliation {
@@ -66,7 +80,11 @@ export interface Reconciliation {
   /** The list continues in another part, whose `previous` is the change ID of this one. */
   has_more?: boolean;
   previous?: string;
-  /** Waives {@link Budget.unreconciled}. Those request IDs stay consumed. */
+  /** {@link Budget.wallet_edit_count}, if the budget has one. */
+  wallet_edit_count?: number;
+  /** In the last part, {@link Budget.unreconciled_hash}. It states that the list has considered those payments. */
+  unreconciled_hash?: string;
+  /** Only in the history of earlier releases. */
   count_only_listed?: boolean;
 }
 
@@ -314,8 +332,11 @@ export interface Budget {
   business_frozen?: boolean;
   /** No payment is signed until the platform resumes the business. */
   business_suspended?: boolean;
-  /** For a business, from a recovery until its reconciliation: what that will count whether or not it is listed. */
+  /** For a business, from a recovery until its reconciliation: the payments that were open or reported. */
   unreconciled?: Amount;
+  unreconciled_hash?: string;
+  /** For a frozen business, the changes since the freeze that created or edited wallets. */
+  wallet_edit_count?: number;
   /** The least that is left under any cap on the whole total or on the caller. `limited_by` names it. */
   remaining?: Amount;
   limited_by?: "daily_cap" | "monthly_cap" | "rolling_24h_cap" | SharedCapName | AgentBudget["limited_by"];

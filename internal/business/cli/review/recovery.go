@@ -9,6 +9,7 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 )
 
 const recoveryWarning = `WARNING: the operators froze this business after they lost data. Payments and policy changes
@@ -78,8 +79,28 @@ func FormatReconciliation(reconciliation *api.Reconciliation) string {
 	if reconciliation.CountsOnlyListed {
 		text.WriteString("+count_only_listed: true\n")
 	}
-	fmt.Fprintf(&text, "+payments: %d\n", len(reconciliation.Payments))
-	for _, p := range reconciliation.Payments {
+	if reconciliation.WalletEditCount != 0 {
+		fmt.Fprintf(&text, "+wallet_edit_count: %d\n", reconciliation.WalletEditCount)
+	}
+	if reconciliation.UnreconciledHash != nil {
+		fmt.Fprintf(&text, "+unreconciled_hash: %s\n", reconciliation.UnreconciledHash)
+	}
+	fmt.Fprintf(&text, "+payments: %d\n%s", len(reconciliation.Payments), FormatLostPayments(reconciliation.Payments))
+	if len(reconciliation.Payments) > 0 && reconciliation.Payments[0].Offsets != nil {
+		text.WriteString(FormatOffsetTotals(reconciliation.Payments))
+	}
+	return text.String()
+}
+
+// FormatOffsetTotals returns what lines count against each cap.
+func FormatOffsetTotals(lines []api.LostPayment) string {
+	return "These lines count, in place of the earlier ones of their request IDs:\n" + reconcile.FormatTotals(lines)
+}
+
+// FormatLostPayments returns one line for each of payments.
+func FormatLostPayments(payments []api.LostPayment) string {
+	var text strings.Builder
+	for _, p := range payments {
 		line := fmt.Sprintf("+  %s/%s: $%s to %s, fee %d %s", p.Wallet, p.RequestID, p.Amount, p.Payee, p.Fee, p.TransactionID)
 		if p.Agent != (api.Key{}) {
 			line += " agent " + p.Agent.String()
@@ -87,11 +108,20 @@ func FormatReconciliation(reconciliation *api.Reconciliation) string {
 		if p.IsUnlistedPayee != nil {
 			line += fmt.Sprint(" unlisted_payee ", *p.IsUnlistedPayee)
 		}
+		if p.Groups != nil {
+			line += fmt.Sprint(" groups ", p.Groups)
+		}
+		if p.CountsForSuccessors != nil {
+			line += fmt.Sprint(" successors ", *p.CountsForSuccessors)
+		}
 		if p.PayloadHash != (api.Hash{}) {
 			line += " payload_hash " + p.PayloadHash.String()
 		}
 		if p.IsDropped {
-			line += " (dropped)"
+			line += " (open or reported)"
+		}
+		if p.Offsets != nil && len(p.Offsets) == 0 && p.Amount > 0 {
+			line += " (counts nothing)"
 		}
 		text.WriteString(display.EscapeLine(strings.TrimSpace(line)) + "\n")
 	}

@@ -135,17 +135,26 @@ func (*Chain) DeriveMemo([]byte) []byte { return nil }
 // VerifySignature reports whether signature, in the form that SignatureSize describes, is one of
 // transaction by the key of address.
 func VerifySignature(address api.Address, transaction, signature []byte) bool {
+	signer, isValid := RecoverSigner(transaction, signature)
+	return isValid && signer == address
+}
+
+// RecoverSigner returns the address from which the chain accepts signature for transaction.
+func RecoverSigner(transaction, signature []byte) (_ api.Address, isValid bool) {
 	decoded, err := decodeDocument(transaction)
 	if err != nil {
-		return false
+		return api.Address{}, false
 	}
 	r, s, recoveryID, err := secec.ParseCompactRecoverableSignature(signature)
 	if err != nil || recoveryID > 1 || s.IsGreaterThanHalfN() == 1 {
-		return false
+		return api.Address{}, false
 	}
 	hash := decoded.computeHash()
 	key, err := secec.RecoverPublicKey(hash[:], r, s, recoveryID)
-	return err == nil && hashPublicKey(key) == address
+	if err != nil {
+		return api.Address{}, false
+	}
+	return hashPublicKey(key), true
 }
 
 // VerifySignature implements chain.Chain.

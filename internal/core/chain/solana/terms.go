@@ -63,3 +63,26 @@ func DecodeAmount(transaction []byte, payee api.Address) (api.Amount, error) {
 	}
 	return 0, errors.New("it transfers no USDC")
 }
+
+// DecodeSender returns the owner that the first USDC transfer of a message takes from. It is zero for a malformed message.
+func DecodeSender(transaction []byte) api.Address {
+	var m message
+	if m.decode(transaction) != nil {
+		return api.Address{}
+	}
+	for _, instruction := range m.instructions[:m.instructionCount] {
+		data, indexes, program := instruction.data, instruction.accountIndexes, m.getKey(instruction.programIndex)
+		position := len(indexes)
+		switch {
+		case program == tokenProgram && len(data) == 9 && data[0] == tagTransfer:
+			position = 2
+		case program == tokenProgram && len(data) == 10 && data[0] == tagTransferChecked:
+			position = 3
+		}
+		if position < len(indexes) {
+			return api.Address{Chain: api.ChainSolana, Bytes: m.getKey(indexes[position])}
+		}
+	}
+	// Any other transfer is a withdrawal, whose wallet signs after a fee payer, if it has one.
+	return api.Address{Chain: api.ChainSolana, Bytes: m.getKey(uint8(max(m.signerCount, 1) - 1))}
+}

@@ -16,15 +16,9 @@ type counterKey struct {
 	group  string
 }
 
-// A membership is a wallet's current group, and the log time of the change that set it.
-type membership struct {
-	group   string
-	logTime int64
-}
-
-func (c *businessCheck) setGroup(walletID, group string, logTime int64) {
-	if c.memberships[walletID].group != group {
-		c.memberships[walletID] = membership{group, logTime}
+func (c *businessCheck) setGroup(walletID, group string) {
+	if c.memberships[walletID] != group {
+		c.memberships[walletID] = group
 	}
 }
 
@@ -68,8 +62,8 @@ func (c *businessCheck) checkCounters() (err error) {
 	for key := range c.counters {
 		walletCounts[key.group] = 0
 	}
-	for _, member := range c.memberships {
-		walletCounts[member.group]++
+	for _, group := range c.memberships {
+		walletCounts[group]++
 	}
 	for group, walletCount := range walletCounts {
 		visitCounterKeys(group, func(key counterKey) {

@@ -33,13 +33,16 @@ func (c *lostCharge) hasOwnerOf(line api.LostPayment) bool {
 // totals recomputes a business's totals at the state's log time.
 type totals struct {
 	counters map[counterKey]record.Cost
-	// memberships has the wallets that have ever had a group.
-	memberships map[string]membership
+	// memberships has the current group of each wallet that has ever had one.
+	memberships map[string]string
 	// wallets has each wallet that the events so far have created. Its value is nil until a payment counts.
 	wallets map[string]*policy.Totals
 	// scoped has the wallets with a rotation or a payment with a scope. lastRotation is the latest one with a new key.
 	scoped       map[string]*scopedTotals
 	lastRotation *api.Change
+	// offsets has the request IDs of the lists with offsets, and neverSealed those that a recovery or a list has ended without a seal.
+	offsets     map[requestName]*requestOffsets
+	neverSealed map[requestName]bool
 	// doubtful holds the payments that the next reconciliation charges.
 	doubtful map[requestName]*record.Payment
 	// largestLines holds each request ID's largest listed cost, and lostCharges its charges that no line can have replaced.
@@ -62,7 +65,8 @@ func newTotals(lastUnverified uint64) totals {
 	t := totals{
 		wallets: make(map[string]*policy.Totals), doubtful: make(map[requestName]*record.Payment), listLines: make(map[requestName][]api.LostPayment), lastUnverified: lastUnverified,
 		largestLines: make(map[requestName]record.Cost), lostCharges: make(map[requestName][]lostCharge), scoped: make(map[string]*scopedTotals),
-		counters: make(map[counterKey]record.Cost), memberships: make(map[string]membership),
+		counters: make(map[counterKey]record.Cost), memberships: make(map[string]string),
+		offsets: make(map[requestName]*requestOffsets), neverSealed: make(map[requestName]bool),
 	}
 	if lastUnverified != 0 {
 		t.feeStartTime = math.MaxInt64
@@ -83,17 +87,19 @@ func (c *businessCheck) countChange(event *record.Event) {
 		for i := range change.Wallets {
 			if _, exists := c.wallets[change.Wallets[i].ID]; !exists {
 				c.wallets[change.Wallets[i].ID] = nil
-				c.setGroup(change.Wallets[i].ID, change.Wallets[i].Policy.Group, event.Time)
+				c.setGroup(change.Wallets[i].ID, change.Wallets[i].Policy.Group)
 			}
 		}
 	case change.Kind == api.ChangeWithdrawal:
 		key := state.MakeWalletIndexKey(state.PrefixWithdrawalGrant, state.WalletKey{BusinessNumber: c.business.Number, ID: change.Wallet}, change.RequestID)
 		c.authorizedGrants[newGrantRecord(key[:], change.Withdrawal, event.Time+api.WithdrawalLifetime.Milliseconds())] = true
+	case change.Kind == api.ChangeReconciliation && hasOffsets(change.Reconciliation):
+		c.countOffsets(change.Reconciliation, event.Time)
 	case change.Kind == api.ChangeReconciliation:
 		c.countReconciliation(change.Reconciliation, event.Time)
 	default:
 		if change.WalletPolicy != nil {
-			c.setGroup(change.Wallet, change.WalletPolicy.Group, event.Time)
+			c.setGroup(change.Wallet, change.WalletPolicy.Group)
 		}
 		c.countRotation(change, event.Time)
 	}
@@ -154,12 +160,16 @@ func (c *businessCheck) countFinalPayment(p *state.Payment, sequence uint64, eve
 	if r.Signers != 0 && r.UsesBudget() {
 		c.countScopedSeal(p)
 	}
+	if r.Signers == 0 && r.HasUnknownOutcome() {
+		c.neverSealed[name] = true
+	}
 	switch {
 	case r.Status == api.StatusRefused || !r.UsesBudget():
 	case r.Signers != 0 && r.EvaluatedAt > c.feeStartTime && policy.GetNextMidnight(r.DecidedAt) > c.meta.Head.Time:
 		c.addCharge(r.Wallet, &r.Intent, decodeTransaction(p).Fee, r.DecidedAt)
 	case r.Signers != 0:
 		c.addCharge(r.Wallet, &r.Intent, 0, r.DecidedAt)
+	case c.offsets[name] != nil:
 	case r.Fields.GetUint(record.TagIsChargedLater) != 0:
 		c.doubtful[name] = new(*r)
 	case r.IsLost():
@@ -183,16 +193,14 @@ func (c *businessCheck) deferCharge(name requestName, intent api.Intent, agent a
 
 // addLostCharges follows the last event.
 func (c *businessCheck) addLostCharges() {
+	//guard:effect I4 ledger.TestRecoveryRefusesTotalsWithoutTheirOffsets
+	c.addOffsets()
 	c.endQueuedCharges(c.business.Fields.GetUint(record.TagDoubtfulCount) == 0)
 	for _, charges := range c.lostCharges {
 		for _, charge := range charges {
 			c.addCharge(charge.walletID, &charge.intent, charge.fee, charge.logTime)
 			c.countScopedLostCharge(&charge)
-			var group string
-			if member := c.memberships[charge.walletID]; member.logTime < charge.logTime { // A later edit may precede the charge's step.
-				group = member.group
-			}
-			c.chargeCounters(group, record.Cost{Amount: uint64(charge.intent.Amount)}, charge.walletID != "", charge.logTime)
+			c.chargeCounters("", record.Cost{Amount: uint64(charge.intent.Amount)}, charge.walletID != "", charge.logTime)
 		}
 	}
 }

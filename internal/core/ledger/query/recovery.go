@@ -34,10 +34,13 @@ func (r *Lister) describeLosses(b *state.Business, sequence uint64, event *recor
 	if !payment.MayHaveOtherSignature && !payment.HasUnknownOutcome() {
 		return
 	}
-	r.spend(pointReadCost, 0)
-	lost, _ := r.store.LoadLostRequest(state.WalletKey{BusinessNumber: b.Number, ID: payment.Wallet}, payment.RequestID)
-	for _, listed := range lost.Listed {
-		if len(listed.ID) > 0 {
+	r.spend(2*pointReadCost, 0)
+	wallet := state.WalletKey{BusinessNumber: b.Number, ID: payment.Wallet}
+	latest, _ := r.store.LoadListedRequest(wallet, payment.RequestID)
+	lost, _ := r.store.LoadLostRequest(wallet, payment.RequestID)
+	payment.LostTransactionIDs = latest.TransactionIDs
+	for _, listed := range lost.Listed { // These precede rule.Offsets.
+		if len(listed.ID) > 0 && !slices.ContainsFunc(latest.TransactionIDs, listed.HasID) {
 			payment.LostTransactionIDs = append(payment.LostTransactionIDs, listed.ID)
 		}
 	}

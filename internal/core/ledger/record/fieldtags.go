@@ -22,7 +22,7 @@ const (
 	TagEventCountAtRecovery
 	// TagIsReconciled is 1 in a business whose admins have sent a complete list since the latest logformat.FreezeAll.
 	TagIsReconciled
-	// TagDoubtfulCount and TagDoubtfulAmount are the length and the sum of what a business's next reconciliation will charge besides its list.
+	// TagDoubtfulCount and TagDoubtfulAmount are the length and the sum of a business's queue for its next reconciliation.
 	TagDoubtfulCount
 	TagDoubtfulAmount
 	// TagIsChargedLater is 1 in an unsealed payment that a recovery has ended, and left for a reconciliation to charge.
@@ -90,6 +90,12 @@ const (
 	TagMonthCountStart
 	// TagPayeeWallet is the payee_wallet of a payment's first request.
 	TagPayeeWallet
+	// TagUnreconciledHash is, in a business, api.Budget.UnreconciledHash.
+	TagUnreconciledHash
+	// TagOffsetState says, in a business, whether a list of its current freeze has lines, and whether an edit has followed the last list.
+	TagOffsetState
+	// TagWalletEditCount is, in a business, api.Budget.WalletEditCount.
+	TagWalletEditCount
 
 	// TagLimit exceeds every tag.
 	TagLimit

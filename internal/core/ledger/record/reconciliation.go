@@ -15,9 +15,13 @@ func NewReconciliationChange(businessID string, r *api.Reconciliation) *Change {
 	content := codec.AppendBool(codec.AppendBool(slices.Clone(r.Previous[:]), r.HasMore), r.CountsOnlyListed)
 	content = codec.AppendUvarints(content, r.PolicyVersion, uint64(len(r.Payments)))
 	for _, p := range slices.SortedFunc(slices.Values(r.Payments), api.CompareLostPayments) {
-		content = codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(content, p.Wallet), p.RequestID), p.Payee)
-		content = codec.AppendBytes(codec.AppendUvarints(content, uint64(p.Amount), p.Fee), p.TransactionID)
-		content = append(append(appendFlags(content, p.IsDropped, false, p.GetPayeeClass()), p.PayloadHash[:]...), p.Agent[:]...)
+		content = AppendLine(content, &p)
+	}
+	if r.WalletEditCount != 0 || r.UnreconciledHash != nil {
+		content = codec.AppendUvarints(content, r.WalletEditCount)
+	}
+	if r.UnreconciledHash != nil {
+		content = append(content, r.UnreconciledHash[:]...)
 	}
 	return NewChange(api.ChangeReconciliation, businessID, "", content)
 }
@@ -29,18 +33,14 @@ func readReconciliation(d *codec.Decoder) *api.Reconciliation {
 	r.HasMore, r.CountsOnlyListed, r.PolicyVersion = d.ReadBool(), d.ReadBool(), d.ReadUvarint()
 	r.Payments = make([]api.LostPayment, d.ReadCount(minPaymentSize))
 	for i := range r.Payments {
-		r.Payments[i] = api.LostPayment{
-			Wallet: d.ReadString(), RequestID: d.ReadString(), Payee: d.ReadAddress(),
-			Amount: api.Amount(d.ReadUvarint()), Fee: d.ReadUvarint(), TransactionID: d.ReadBytes(),
-		}
-		isDropped, isUnknownFlagSet, class := readFlags(d)
-		if r.Payments[i].IsDropped = isDropped; isUnknownFlagSet || class > api.PayeeUnlisted {
-			d.Fail("a lost payment has unknown flags")
-		} else if class != api.PayeeUnstated {
-			r.Payments[i].IsUnlistedPayee = new(class == api.PayeeUnlisted)
-		}
-		d.ReadFixed(r.Payments[i].PayloadHash[:])
-		d.ReadFixed(r.Payments[i].Agent[:])
+		r.Payments[i] = ReadLine(d)
+	}
+	if d.Len() > 0 {
+		r.WalletEditCount = d.ReadUvarint()
+	}
+	if d.Len() > 0 {
+		r.UnreconciledHash = new(api.Hash)
+		d.ReadFixed(r.UnreconciledHash[:])
 	}
 	return r
 }
@@ -107,14 +107,13 @@ type Charge struct {
 	// PayeeClass is that of its line. IsProvisional says that LostChargeSums.Provisional had it, and implies api.PayeeUnstated.
 	PayeeClass    api.PayeeClass
 	IsProvisional bool
-	// A seal's charge counts in Group. A lost payment's counts in the state.LostGroups of Baseline, which is zero before rule.SharedCaps.
-	Group    string
-	Baseline uint64
+	// Group is that of a seal.
+	Group string
 	// IsInternal says that the charge is that of an internal transfer's seal, whose amount no policy.Counter has.
 	IsInternal bool
 }
 
-// hasGroupFlag is added to a Charge's stored Time if its Baseline, Group and IsInternal follow.
+// hasGroupFlag is added to a Charge's stored Time if its Group and IsInternal follow.
 const hasGroupFlag = 1 << 63
 
 // provisionalClass is the stored PayeeClass of a Charge with IsProvisional.
@@ -273,10 +272,10 @@ func appendCharge(data []byte, charge Charge) []byte {
 	if charge.IsProvisional {
 		charge.PayeeClass = provisionalClass
 	}
-	if charge.Group == "" && charge.Baseline == 0 && !charge.IsInternal {
+	if charge.Group == "" && !charge.IsInternal {
 		data = codec.AppendUvarints(data, uint64(charge.Time))
 	} else {
-		data = codec.AppendBool(codec.AppendBytes(codec.AppendUvarints(data, uint64(charge.Time)|hasGroupFlag, charge.Baseline), charge.Group), charge.IsInternal)
+		data = codec.AppendBool(codec.AppendBytes(codec.AppendUvarints(data, uint64(charge.Time)|hasGroupFlag), charge.Group), charge.IsInternal)
 	}
 	data = appendFlags(data, charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass)
 	if data = append(data, byte(charge.Scope)); charge.WalletVersion != 0 {
@@ -290,7 +289,7 @@ func readCharge(d *codec.Decoder) Charge {
 	charge := Charge{Cost: Cost{d.ReadUvarint(), d.ReadUvarint()}, Payee: d.ReadAddress()}
 	storedTime := d.ReadUvarint()
 	if charge.Time = int64(storedTime &^ hasGroupFlag); storedTime&hasGroupFlag != 0 {
-		charge.Baseline, charge.Group, charge.IsInternal = d.ReadUvarint(), d.ReadString(), d.ReadBool()
+		charge.Group, charge.IsInternal = d.ReadString(), d.ReadBool()
 	}
 	if charge.HasPayeeTotal, charge.IsBusinessOnly, charge.PayeeClass = readFlags(d); charge.PayeeClass == provisionalClass {
 		charge.PayeeClass, charge.IsProvisional = api.PayeeUnstated, true

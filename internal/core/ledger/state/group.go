@@ -106,36 +106,6 @@ func (s *Store) DescribeBusinessBudget(b *Business, now int64) *api.Budget {
 	return budget
 }
 
-// LostGroups holds the groups that a wallet's lost payments may belong to. Each of them counts all of Charges.
-type LostGroups struct {
-	// Names has an empty one for a time without a group.
-	Names   []string
-	Charges policy.Counter
-}
-
-func makeLostGroupsKey(w *Wallet, baseline uint64) IndexKey {
-	return MakeWalletIndexKey(prefixLostGroups, w.WalletKey, binary.AppendUvarint(nil, baseline))
-}
-
-// LoadLostGroups takes a value of record.TagPayeeBaseline.
-func (s *Store) LoadLostGroups(w *Wallet, baseline uint64) (groups LostGroups) {
-	s.Decode(s.CopyIndexKey(makeLostGroupsKey(w, baseline)), func(d *codec.Decoder) {
-		for groups.Charges.ReadCharges(d); d.Len() > 0; {
-			groups.Names = append(groups.Names, d.ReadString())
-		}
-	})
-	return groups
-}
-
-// SaveLostGroups buffers a write of what LoadLostGroups returns.
-func (s *Store) SaveLostGroups(w *Wallet, baseline uint64, groups *LostGroups) {
-	data := groups.Charges.AppendCharges(nil)
-	for _, name := range groups.Names {
-		data = codec.AppendBytes(data, name)
-	}
-	s.SetShared(s.CopyIndexKey(makeLostGroupsKey(w, baseline)), data)
-}
-
 // ScanWalletCounters visits the flushed wallets of a business that have counters, with only their keys and counters. w is
 // valid only during its visit.
 func (s *Store) ScanWalletCounters(business uint32, visit func(w *Wallet)) {

@@ -48,8 +48,7 @@ const (
 	prefixSuspension   = 'F' // business: api.Suspension
 	PrefixUsage        = 'u' // business, day before its latest: record.DayUsage
 
-	prefixGroup      = 'O' // business, name: Group
-	prefixLostGroups = 'E' // hash of wallet and baseline: LostGroups
+	prefixGroup = 'O' // business, name: Group
 
 	PrefixWallet          = 'W' // business, wallet ID: WalletRecord
 	PrefixWalletPolicy    = 'P' // business, wallet ID: policy
@@ -68,7 +67,9 @@ const (
 
 	PrefixLostBusiness    = 'y' // serial, ID of a business that does not exist: its logformat.DroppedSeals of one entry
 	PrefixReconciliation  = 'a' // business, ID of an applied reconciliation: nothing; hash of wallet and request ID: hash of its latest lines
-	PrefixDoubtfulRequest = 'q' // business, serial: wallet ID, request ID, payee and agent that the next reconciliation charges
+	PrefixUnreconciled    = 'E' // business, serial: a line for the next reconciliation (unreconciled.go)
+	prefixListedRequest   = 'i' // hash of wallet and request ID: record.ListedRequest
+	PrefixDoubtfulRequest = 'q' // business, serial: wallet ID, request ID, payee and agent of such a line before entry version 6
 	PrefixLostTransaction = 'w' // hash of wallet and of a payload's hash or a reference: request ID (lostbytes.go)
 	prefixLostRequest     = 'x' // hash of wallet and request ID: LostRequest
 	prefixLostCharges     = 'p' // business, wallet ID: record.LostChargeSums

@@ -22,3 +22,10 @@ func (s *Store) LoadLostRequest(wallet WalletKey, requestID string) (request rec
 	s.Decode(s.CopyIndexKey(key), request.Read)
 	return request, key
 }
+
+// LoadListedRequest returns an empty record if the request ID has none.
+func (s *Store) LoadListedRequest(wallet WalletKey, requestID string) (request record.ListedRequest, key IndexKey) {
+	key = MakeWalletIndexKey(prefixListedRequest, wallet, requestID)
+	s.Decode(s.CopyIndexKey(key), request.Read)
+	return request, key
+}

@@ -239,4 +239,7 @@ const (
 	WithdrawalDelays Rule = 6
 	// The request kind SendWalletBatch is known.
 	WalletBatches Rule = 6
+	// A reconciliation's lines have offsets, which replace those of their request IDs. Nothing else counts, and the last part names
+	// the hash of the payments that were open or reported. After a later edit, the unfreeze needs another list.
+	Offsets Rule = 6
 )

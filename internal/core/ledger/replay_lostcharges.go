@@ -7,10 +7,11 @@ import (
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
+	"github.com/cuvane/cuvane/internal/core/logformat/rule"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// This file holds rule.ReplacingLists: the totals follow from the latest line of each transaction, whatever came before.
+// This file holds the charges of entry version 5, which rule.Offsets replaces. The totals follow from the latest line of each transaction, whatever came before.
 
 // replaceLine puts line into effect.
 func (l *Ledger) replaceLine(r *lostRequest, line *api.LostPayment, countsOnlyListed bool) {
@@ -63,16 +64,6 @@ func (l *Ledger) settleLostRequest(r *lostRequest) {
 	l.saveLostRequest(r)
 }
 
-// chargeSealInWindows handles an uncommitted seal of the current day, which only the sliding windows lack.
-func (l *Ledger) chargeSealInWindows(r *lostRequest) {
-	if w, now := r.wallet, l.meta.Head.Time; r.SealedAt != 0 && policy.GetNextMidnight(r.SealedAt) > now && w != nil {
-		//guard:effect I4 TestDiscardedSealCountsInTheRollingCapFromTheReconciliationOn
-		w.Spending.ChargeWindows(w.Policy, api.Amount(r.Open.Amount), now)
-		l.markWalletDirty(w)
-		r.Charged = r.Open
-	}
-}
-
 // moveSealToCurrentDay charges an uncommitted seal of an earlier day again, and refunds its first charge in the totals that then have
 // both. A line with another payee or agent describes another payment, which PlanCharges adds to the seal.
 func (l *Ledger) moveSealToCurrentDay(r *lostRequest) {
@@ -97,47 +88,26 @@ func (l *Ledger) moveSealToCurrentDay(r *lostRequest) {
 	r.Charged = r.Open
 }
 
-func newSealCharge(sealed *record.Payment) *record.Charge {
-	return &record.Charge{
-		Payee: sealed.Intent.Payee, Agent: sealed.Agent, Scope: sealed.GetScope(), WalletVersion: sealed.PolicyVersion.Wallet,
-		Group: sealed.GetGroup(), IsInternal: sealed.GetPayeeWallet() != "",
-	}
-}
-
-// getSealCharge requires SealedAt. Entry version 4 stored no SealCharge, and a step of a settlement reads no payment. The scope
-// is then empty, which selects only the totals that have every seal.
-func (r *lostRequest) getSealCharge() *record.Charge {
-	switch {
-	case r.SealCharge != nil:
-		return r.SealCharge
-	case r.payment != nil:
-		return newSealCharge(&r.payment.Record)
-	}
-	return &record.Charge{Payee: r.payee, Agent: r.agent}
-}
-
 // addLostCharge adds cost to the totals of r's business, wallet, groups, payee and agent.
 func (l *Ledger) addLostCharge(r *lostRequest, cost record.Cost) record.Charge {
 	b, w, now := r.business, r.wallet, l.meta.Head.Time
 	charge := record.Charge{Cost: cost, Payee: r.payee, Agent: r.agent, Time: now, IsBusinessOnly: w == nil, PayeeClass: r.payeeClass}
 	if w == nil {
-		//guard:effect I4 TestDroppedSealOfAMissingWalletCountsAndStaysConsumed
+		//guard:effect I4 TestVersion5LogsGiveTheirStates
 		l.chargeCounters(b, "", api.Amount(cost.Amount), 0)
 		return charge
 	}
 	p := &Payment{Business: b, Wallet: w}
 	p.Record.Intent, p.Fee = api.Intent{Payee: r.payee, Amount: api.Amount(cost.Amount)}, cost.Fee
 	charge.HasPayeeTotal = w.Spending.NeedsPayeeTotal(w.Policy, &r.payee, now)
-	//guard:effect I4 TestLostPaymentsCountInScopedCaps
+	//guard:effect I4 TestVersion5LogsGiveTheirStates
 	charge.Scope = l.findLostScope(r, cost, l.classifyLostCharge(b, w, &charge))
 	if p.Record.SetScope(charge.Scope &^ policy.ScopeAgentCaps); charge.Scope.Has(policy.ScopeAgentCaps) {
-		//guard:effect I4 TestLostPaymentCountsForItsKeyAndAllSuccessors
+		//guard:effect I4 TestVersion5LogsGiveTheirStates
 		l.addLostAgentCharge(b, w, &charge)
 	}
-	//guard:effect I4 TestListedPaymentsCountAgainstEveryCap
+	//guard:effect I4 TestVersion5LogsGiveTheirStates
 	l.chargePayment(p, now)
-	//guard:effect I4 TestLostPaymentCountsInEachGroupOfItsWallet
-	l.chargeLostGroups(b, w, &charge)
 	return charge
 }
 
@@ -149,27 +119,6 @@ func (l *Ledger) refundLostCharge(r *lostRequest, charge *record.Charge, refund 
 	}
 }
 
-// refundCharge removes refund, a part of charge, from the totals that still have it.
-func (l *Ledger) refundCharge(b *state.Business, w *state.Wallet, charge *record.Charge, refund record.Cost) {
-	amount := api.Amount(refund.Amount)
-	if charge.IsBusinessOnly {
-		l.refundCounters(b, w, charge, amount, 0)
-		return
-	}
-	// ConvertFee rounds up, so the refund of a part is the difference that it makes.
-	fee := policy.ConvertFee(charge.Fee, w.ChainID) - policy.ConvertFee(charge.Fee-refund.Fee, w.ChainID)
-	l.refundCounters(b, w, charge, amount, charge.Scope.SelectFee(policy.ScopeSharedFees, fee))
-	if charge.HasPayeeTotal {
-		total, key := l.store.LoadPayeeTotal(w, charge.Payee)
-		total.Refund(amount, charge.Time)
-		l.store.SetShared(key[:], total.Append(nil))
-	}
-	w.Spending.Refund(&api.Intent{Payee: charge.Payee, Amount: amount}, charge.Time, charge.HasPayeeTotal)
-	l.refundScopedCaps(w, charge, amount, fee)
-	w.Fees.Refund(refund.Fee, charge.Time)
-	l.markWalletDirty(w)
-}
-
 // findListed returns the transaction that line names, or nil. Without an ID, a line names none that has another payload.
 func (r *lostRequest) findListed(line *api.LostPayment) *record.ListedTransaction {
 	for i := range r.Listed {
@@ -179,4 +128,81 @@ func (r *lostRequest) findListed(line *api.LostPayment) *record.ListedTransactio
 		}
 	}
 	return nil
+}
+
+// addLine keeps each transaction's first payee, its longest ID, and its largest cost in the latest list that names it.
+func (l *Ledger) addLine(r *lostRequest, line *api.LostPayment) {
+	added := record.ListedTransaction{
+		ID: line.TransactionID, Payee: line.Payee, ListSequence: r.business.GetLastChange(api.ChangeReconciliation), IsDropped: line.IsDropped,
+	}
+	if !l.hasOwnBytes(r.payment, line) {
+		added.Cost = record.GetLineCost(line)
+	}
+	// The dropped requests of a request ID have no seal's ID, and count as one payment whatever their payloads are.
+	if l.hasRule(rule.ListedPayloads) && (!line.IsDropped || len(line.TransactionID) > 0) {
+		added.PayloadHash = line.PayloadHash
+	}
+	switch known := r.findListed(line); {
+	case known != nil:
+		if known.ListSequence == added.ListSequence {
+			added.Cost = added.Max(known.Cost)
+		}
+		if len(known.ID) > len(added.ID) {
+			added.ID = known.ID
+		}
+		added.Payee, added.IsDropped = known.Payee, added.IsDropped || known.IsDropped
+		added.PayloadHash = cmp.Or(added.PayloadHash, known.PayloadHash)
+		*known, r.payee = added, added.Payee
+	case len(r.Listed) < maxIDsPerLostRequest:
+		r.Listed = append(r.Listed, added)
+	default:
+		r.Overflow = r.Overflow.Add(added.Cost)
+	}
+}
+
+// findLostScope returns the scope of r's charge of cost. It does not depend on the presence of the limits, because the lost log
+// may have added them, nor on an explicit fee cap, which it may have removed.
+func (l *Ledger) findLostScope(r *lostRequest, cost record.Cost, isUnlisted bool) (scope policy.Scope) {
+	if isUnlisted {
+		scope = policy.ScopeUnlistedCap
+	}
+	if r.agent != (api.Key{}) {
+		scope |= policy.ScopeAgentCaps
+	}
+	if cost.Fee > 0 && l.hasRule(rule.ScopedFeeCaps) {
+		scope |= policy.SelectFeeScope(r.wallet.Policy, scope)
+		if l.hasRule(rule.LostFeeScopes) {
+			//guard:effect I4 TestVersion5LogsGiveTheirStates
+			scope |= policy.ScopeMonthFees | policy.ScopeSharedFees
+		}
+	}
+	return scope
+}
+
+// addLostAgentCharge adds charge to the totals of its agent and of the keys that may have inherited it, and sets its WalletVersion.
+func (l *Ledger) addLostAgentCharge(b *state.Business, w *state.Wallet, charge *record.Charge) {
+	amount, fee := api.Amount(charge.Amount), charge.Scope.SelectFee(policy.ScopeAgentFees, policy.ConvertFee(charge.Fee, w.ChainID))
+	if !l.hasRule(rule.RotationOverlap) {
+		l.chargeSuccessors(w, charge)
+		return
+	}
+	charge.WalletVersion = l.findLostChargeVersion(b, w, charge.Agent)
+	l.adjustAgentTotals(w, charge, func(totals *policy.AgentTotals) { totals.Add(amount, fee, charge.Time) })
+}
+
+func (l *Ledger) isAmbiguousLine(w *state.Wallet, line *api.LostPayment) bool {
+	if !l.hasRule(rule.ListedPayloads) || l.hasRule(rule.Offsets) {
+		return false
+	}
+	earlier, _ := l.store.LoadLostRequest(w.WalletKey, line.RequestID)
+	return earlier.IsAmbiguous(line)
+}
+
+// chargeLine follows the consumption of line's request ID.
+func (l *Ledger) chargeLine(r *lostRequest, line *api.LostPayment, countsOnlyListed bool) {
+	if l.hasRule(rule.ReplacingLists) {
+		l.replaceLine(r, line, countsOnlyListed)
+	} else {
+		l.addLineIncrementally(r, line)
+	}
 }

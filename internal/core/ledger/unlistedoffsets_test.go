@@ -4,19 +4,21 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/business/reconcile"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
-// The lost log added the payee and then paid it, and the line has no unlisted_payee.
+// The lost log added the payee and then paid it. Only the admins know that order, so the plan points out its assumption.
 func TestLostPaymentToAPayeeOfALostEditUsesNoUnlistedCap(t *testing.T) {
 	f, lost := newFixture(t), newLostPayment("lost", 100)
 	lost.Payee = newPayee(unlistedPayee + 1)
 	f.setUnlistedPayees(&api.UnlistedPayees{PerPaymentLimit: 100, DailyCap: 100})
 	f.recoverShard(logformat.Recovery{})
 	f.editScopedCaps(func(p *api.WalletPolicy) { p.Payees = append(p.Payees, lost.Payee) })
+	expectEqual(t, "AssumedUnlistedCount", must(f.planList([]api.LostPayment{lost}, reconcile.Options{})).AssumedUnlistedCount, 1)
+	lost.IsUnlistedPayee = new(false)
 	f.reconcileAndUnfreeze(lost)
-	knownbug.ExpectFailure(t, compareSummary(f.pay(agent1, "allowed", unlistedPayee, 1), "signing"))
+	f.expect(f.pay(agent1, "allowed", unlistedPayee, 100), "signing")
 }
 
 func newFixtureWithWaitingUnlistedPayment(t *testing.T) *fixture {
@@ -29,8 +31,13 @@ func newFixtureWithWaitingUnlistedPayment(t *testing.T) *fixture {
 func TestWaitingPaymentUsesNoUnlistedCapAfterARecovery(t *testing.T) {
 	f := newFixtureWithWaitingUnlistedPayment(t)
 	f.recoverShard(logformat.Recovery{})
-	f.reconcileAndUnfreeze()
-	knownbug.ExpectFailure(t, compareSummary(f.pay(agent1, "allowed", unlistedPayee, 1), "signing"))
+	plan := must(f.planList(nil, reconcile.Options{}))
+	expectEqual(t, "AssumedUnlistedCount", plan.AssumedUnlistedCount, 1)
+	line := plan.Lines[0]
+	line.IsDropped, line.IsUnlistedPayee = false, new(false)
+	f.reconcileAndUnfreeze(line)
+	f.expectBudget(100, 0)
+	f.expect(f.pay(agent1, "allowed", unlistedPayee, 1), "signing")
 }
 
 func TestAdminsKeepAWaitingPaymentOutOfTheUnlistedCap(t *testing.T) {
@@ -39,9 +46,7 @@ func TestAdminsKeepAWaitingPaymentOutOfTheUnlistedCap(t *testing.T) {
 	for _, lines := range [][]api.LostPayment{nil, {line}} {
 		f := newFixtureWithWaitingUnlistedPayment(t)
 		f.recoverShard(logformat.Recovery{})
-		list := f.newReconciliation(lines...)
-		list.CountsOnlyListed = len(lines) == 0
-		f.expect(f.call(admin1, "POST", "/reconciliations", list), "ok")
+		f.expect(f.sendPlan(reconcile.Options{CountsOnlyListed: len(lines) == 0}, lines...), "ok")
 		f.expect(f.unfreezeBusiness(), "ok")
 		f.expectUnlistedBudget(0, 0)
 	}

@@ -5,10 +5,13 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
+// This file holds the queue of entry versions 4 and 5, which rule.Offsets replaces.
+//
 // A dropped log can have millions of seals. Charging them in one entry would outlast an election timeout, so under
 // rule.ReplacingLists the last part of a list charges one step, and each later entry another. The business stays frozen until the end.
 
@@ -85,4 +88,61 @@ func checkSettled(b *state.Business) *api.Problem {
 		return nil
 	}
 	return api.NewProblem(api.ProblemOverloaded, "the reconciliation of business %q is still counting the dropped payments: retry later", b.ID)
+}
+
+func (l *Ledger) queueDoubtfulRequest(r *lostRequest) {
+	count := r.business.Fields.GetUint(record.TagDoubtfulCount)
+	l.store.SetShared(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, r.business.Number, count),
+		append(codec.AppendAddress(codec.AppendBytes(codec.AppendBytes(nil, r.walletID), r.requestID), r.payee), r.agent[:]...))
+	l.setBusinessField(r.business, record.TagDoubtfulCount, count+1)
+}
+
+func (l *Ledger) loadDoubtfulRequest(b *state.Business, serial uint64) (walletID, requestID string, payee api.Address, agent api.Key) {
+	l.store.DecodeRequired(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial), func(d *codec.Decoder) {
+		walletID, requestID, payee = d.ReadString(), d.ReadString(), d.ReadAddress()
+		d.ReadFixed(agent[:])
+	})
+	return walletID, requestID, payee, agent
+}
+
+// convertDoubtfulQueues runs at the switch to rule.Offsets. What a list has not reached yet needs another one.
+func (l *Ledger) convertDoubtfulQueues() {
+	l.meta.Fields = l.meta.Fields.With(record.TagSettlingBusinesses, nil)
+	for number := range l.meta.BusinessCount {
+		b := l.store.LoadBusinessByNumber(number + 1)
+		if b == nil || b.Fields.GetUint(record.TagDoubtfulCount) == 0 {
+			continue
+		}
+		count := b.Fields.GetUint(record.TagDoubtfulCount)
+		l.setBusinessField(b, record.TagDoubtfulCount, 0)
+		l.setBusinessField(b, record.TagQueueMode, queueWaiting)
+		for serial := uint64(0); serial < count && l.store.Err == nil; serial++ {
+			line := api.LostPayment{IsDropped: true}
+			line.Wallet, line.RequestID, line.Payee, line.Agent = l.loadDoubtfulRequest(b, serial)
+			l.store.Delete(l.store.MakeSerialKey(state.PrefixDoubtfulRequest, b.Number, serial))
+			l.queueLostRequest(b, line)
+		}
+	}
+}
+
+// queueLostRequest completes line from its record.LostRequest. That has only the sum of several seals, which each of them gets.
+func (l *Ledger) queueLostRequest(b *state.Business, line api.LostPayment) {
+	r, _ := l.store.LoadLostRequest(state.WalletKey{BusinessNumber: b.Number, ID: line.Wallet}, line.RequestID)
+	if r.ComputeUncharged() == (record.Cost{}) {
+		return
+	}
+	queueCost := func(cost record.Cost) {
+		if line.Amount, line.Fee = api.Amount(cost.Amount), cost.Fee; cost != (record.Cost{}) {
+			l.queueLine(b, &line)
+		}
+	}
+	if queueCost(r.Open); len(r.SealIDs) == 0 {
+		queueCost(r.Dropped)
+	}
+	for i := range r.SealIDs {
+		if line.TransactionID = r.SealIDs[i][:]; len(r.SealPayloadHashes) == len(r.SealIDs) {
+			line.PayloadHash = r.SealPayloadHashes[i]
+		}
+		queueCost(r.Dropped)
+	}
 }

@@ -11,7 +11,9 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
-// This file holds rule.LostPolicyEdits. A lost payment was signed under the surviving policy or under any lost one, and the
+// This file holds rule.LostPolicyEdits, which rule.Offsets replaces. It runs for a business that has a record.TagPayeeBaseline from entry version 5.
+//
+// A lost payment was signed under the surviving policy or under any lost one, and the
 // admins repeat the lost edits before or after their list. Both orders must give the same totals, and none that is too low.
 
 // statesPayeeClass reports whether a line of list, which may be nil, has the key unlisted_payee.
@@ -21,7 +23,7 @@ func statesPayeeClass(list *api.Reconciliation) bool {
 
 // updateLostChargeFields takes a change of b's policy to next, before it is in force.
 func (l *Ledger) updateLostChargeFields(b *state.Business, c *record.Change, next *api.BusinessPolicy) {
-	if c.FreezeAll != nil && l.hasRule(rule.LostPolicyEdits) && (!l.mayHaveLostPayments(b) || b.Fields.GetUint(record.TagPayeeBaseline) == 0) {
+	if c.FreezeAll != nil && l.hasRule(rule.LostPolicyEdits) && !l.hasRule(rule.Offsets) && (!l.mayHaveLostPayments(b) || b.Fields.GetUint(record.TagPayeeBaseline) == 0) {
 		l.setBusinessField(b, record.TagPayeeBaseline, l.meta.Head.Index)
 	}
 	if !next.Frozen && b.Fields.GetUint(record.TagFirstLostCharge) != 0 {
@@ -61,7 +63,7 @@ func (l *Ledger) recordPayeeEdit(b *state.Business, w *state.Wallet, previous *p
 // recordWalletCreation takes a new wallet. It may repeat a lost one, under any of that wallet's policies.
 func (l *Ledger) recordWalletCreation(b *state.Business, walletID string) {
 	if b.Fields.GetUint(record.TagPayeeBaseline) != 0 {
-		//guard:effect I4 TestLostPaymentOfARecreatedWalletCountsAsUnlisted
+		//guard:effect I4 TestVersion5LogsGiveTheirStates
 		l.recordListing(b, state.PayeeListing{Wallet: walletID})
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func newFixtureWithDroppedSeals(t *testing.T, count int) *fixture {
-	f, recovery := newFixture(t), logformat.Recovery{}
+	f, recovery := newFixtureOfVersion(t, logformat.EntryVersion5), logformat.Recovery{}
 	for _, requestID := range listIDs("dropped", count) {
 		recovery.DroppedSeals = append(recovery.DroppedSeals, newDroppedSeal(requestID, 1))
 	}
