@@ -15,7 +15,7 @@ func init() { operatorCommand.AddCommand(newOperatorBackupCommand()) }
 
 func newOperatorBackupCommand() *cobra.Command {
 	var configFile, keyBackup string
-	var shouldVerify bool
+	var shouldVerify, isFull bool
 	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Copy the data of a running or stopped node",
@@ -30,13 +30,13 @@ Run it on the node's machine, as the node's user.`,
 			if err != nil {
 				return err
 			}
-			if keyBackup != "" {
-				if shouldVerify, err = true, substituteKeyFile(settings, keyBackup); err != nil {
+			if shouldVerify = shouldVerify || isFull || keyBackup != ""; keyBackup != "" {
+				if err := substituteKeyFile(settings, keyBackup); err != nil {
 					return err
 				}
 			}
 			result, err := backup.Create(command.Context(), backup.Options{
-				Node: settings, Directory: arguments[0], ShouldVerify: shouldVerify, Logger: newProgressLogger(command),
+				Node: settings, Directory: arguments[0], ShouldVerify: shouldVerify, IsFull: isFull, Logger: newProgressLogger(command),
 			})
 			if err != nil {
 				return err
@@ -45,12 +45,18 @@ Run it on the node's machine, as the node's user.`,
 			if !shouldVerify {
 				return nil
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Every checksum matches, and %s, with any numbered key files beside it, opens the share of each wallet (count %d).\n", settings.KeyFile, result.WalletCount)
+			scope := ""
+			if result.IsIncremental {
+				scope = " in the store, the new files and a sample of the others"
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Every checksum matches%s, and %s, with any numbered key files beside it, opens the share of each wallet (count %d).\n",
+				scope, settings.KeyFile, result.WalletCount)
 			return verifyImport(command, settings, result.Path)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
-	command.Flags().BoolVar(&shouldVerify, "verify", false, "check every checksum of the backup, open the operator's key shares in it, and verify it as a recovery would")
+	command.Flags().BoolVar(&shouldVerify, "verify", false, "check the checksums of what the backup adds, open the operator's key shares in it, and verify it as a recovery would")
+	command.Flags().BoolVar(&isFull, "verify-all", false, "like --verify, but read every segment and archive, and check every payment")
 	command.Flags().StringVar(&keyBackup, "key-backup", "", "verify with this copy of the key `file`")
 	requireFlags(command, "config")
 	return command

@@ -38,6 +38,8 @@ type scrubber struct {
 	spare         *work.SpareCapacity
 	getHistory    historyGetter
 	verifications []*verification
+	// selection is the storefs.Pass.Selection of buildReport.
+	selection map[string]bool
 	// pauses is full during a pause, so that simultaneous passes share the rate.
 	pauses    chan struct{}
 	byteCount atomic.Uint64

@@ -64,6 +64,9 @@ func (s *scrubber) verifySegments(pass storefs.Pass) (found []storage.Damage, er
 func verifyShardSegments(replica *history.State, segments []history.Segment, pass storefs.Pass, failures *storefs.ReadFailures) (causes []error, isFinished bool) {
 	verifyStep := func(step []history.Segment) (stepErr error) {
 		for _, segment := range step {
+			if !pass.IsSelected(replica.FormatName(segment)) {
+				continue
+			}
 			if err := pass.Pace(segment.Size); err != nil {
 				return err
 			}

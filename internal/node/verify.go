@@ -16,15 +16,20 @@ var verifyRequest = requestKind{"verify", ".verify-", ".verified-"}
 // VerifyData checks every checksum of a running or stopped node's logs, states, segments and archives, at full speed.
 // It returns a description of each damaged part.
 func VerifyData(ctx context.Context, settings *config.Node, logger *slog.Logger) (findings []string, err error) {
+	return VerifySelectedData(ctx, settings, logger, nil)
+}
+
+// VerifySelectedData is VerifyData with a storefs.Pass.Selection, which a running node ignores.
+func VerifySelectedData(ctx context.Context, settings *config.Node, logger *slog.Logger, selection map[string]bool) (findings []string, err error) {
 	keyring, err := settings.LoadKeyring()
 	if err != nil {
 		return nil, err
 	}
 	manifest := keyring.Credentials.Manifests.GetFirst()
-	return verifyRequest.submit(ctx, settings, func() (*requestReport, error) { return verifyStoppedNode(ctx, settings, manifest, logger) })
+	return verifyRequest.submit(ctx, settings, func() (*requestReport, error) { return verifyStoppedNode(ctx, settings, manifest, logger, selection) })
 }
 
-func verifyStoppedNode(ctx context.Context, settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger) (*requestReport, error) {
+func verifyStoppedNode(ctx context.Context, settings *config.Node, manifest *cluster.Manifest, logger *slog.Logger, selection map[string]bool) (*requestReport, error) {
 	segments, err := OpenOfflineHistory(manifest, settings.GetHistoryURL())
 	if err != nil {
 		return nil, err
@@ -34,6 +39,7 @@ func verifyStoppedNode(ctx context.Context, settings *config.Node, manifest *clu
 		return nil, err
 	}
 	verifier := newScrubber(store, settings, slog.New(slog.DiscardHandler), newHistoryGetter(store, segments))
+	verifier.selection = selection
 	report := verifier.buildReport(ctx)
 	return report, store.Close()
 }
@@ -42,7 +48,9 @@ func (s *scrubber) buildReport(ctx context.Context) *requestReport {
 	report := new(requestReport)
 	var errs []error
 	for _, v := range s.verifications {
-		found, err := v.verify(v.progress.NewFullPass(func(int) error { return ctx.Err() }))
+		pass := v.progress.NewFullPass(func(int) error { return ctx.Err() })
+		pass.Selection = s.selection
+		found, err := v.verify(pass)
 		v.hasFailed.CompareAndSwap(false, len(found) > 0)
 		for _, damage := range found {
 			report.Findings = append(report.Findings, damage.String())

@@ -98,6 +98,9 @@ func (s *Store) verifyArchiveDirectory(directory string, pass storefs.Pass) (fou
 	files, err := location.ListFiles("")
 	failures := storefs.ReadFailures{Subject: "archives"}
 	for _, file := range files {
+		if !pass.IsSelected(file.GetPath()) {
+			continue
+		}
 		var shard cluster.Shard
 		switch err := pass.VerifyOnce(file.GetPath(), func() (err error) {
 			shard, err = file.Verify(pass.Pace)

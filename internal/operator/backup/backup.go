@@ -16,6 +16,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
+	"github.com/cuvane/cuvane/internal/node/storage/certificates"
 	"github.com/cuvane/cuvane/internal/node/storage/storefs"
 )
 
@@ -31,7 +32,9 @@ type Options struct {
 	// Directory receives one subdirectory for each backup.
 	Directory    string
 	ShouldVerify bool
-	Logger       *slog.Logger
+	// IsFull makes a verification read the segments and archives that the previous backup has verified too.
+	IsFull bool
+	Logger *slog.Logger
 }
 
 // Result describes a backup.
@@ -41,6 +44,8 @@ type Result struct {
 	CopiedSize, SharedSize int64
 	// WalletCount is the number of wallets whose share the verification has opened.
 	WalletCount int
+	// IsIncremental says that the verification may have skipped segments or archives.
+	IsIncremental bool
 }
 
 func (o *Options) resolveDirectory() (string, error) {
@@ -78,7 +83,9 @@ func Create(ctx context.Context, options Options) (result Result, err error) {
 	}
 	result = Result{Path: filepath.Join(directory, startedAt.UTC().Format(nameLayout)), CopiedSize: copier.copiedSize, SharedSize: copier.sharedSize}
 	if options.ShouldVerify {
-		if result.WalletCount, err = verifyNewCopy(ctx, options, copier.target, filepath.Join(unfinished, "verification")); err != nil {
+		selection := selectFiles(options, &copier)
+		result.IsIncremental = selection != nil
+		if result.WalletCount, err = verifyNewCopy(ctx, options, copier.target, filepath.Join(unfinished, "verification"), selection); err != nil {
 			return result, fmt.Errorf("the new backup failed its verification and was removed: %w", err)
 		}
 	}
@@ -89,6 +96,10 @@ func Create(ctx context.Context, options Options) (result Result, err error) {
 }
 
 func copyData(ctx context.Context, options Options, copier *treeCopier) error {
+	// A certified state verifies only later states, so it comes first.
+	if err := copyFromDataDirectory(ctx, options.Node, copier, filepath.Join(options.Node.DataDir, certificates.DirectoryName)); err != nil {
+		return err
+	}
 	err := node.UseStoreClone(ctx, options.Node, options.Logger, func(clone string) error { return copier.copyDirectory(ctx, clone, ".") })
 	if err != nil {
 		return err

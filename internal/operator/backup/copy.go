@@ -23,6 +23,14 @@ type treeCopier struct {
 	// previous may be empty.
 	previous               string
 	copiedSize, sharedSize int64
+	// copiedNames and sharedFiles hold base names.
+	copiedNames []string
+	sharedFiles []sharedFile
+}
+
+type sharedFile struct {
+	name string
+	size int64
 }
 
 // copyDirectory copies source to the relative path name. It omits hidden entries, which hold unfinished files.
@@ -56,7 +64,7 @@ func (c *treeCopier) copyFile(source, name string) error {
 	}
 	target := filepath.Join(c.target, name)
 	if c.isUnchanged(name, info) {
-		c.sharedSize += info.Size()
+		c.sharedSize, c.sharedFiles = c.sharedSize+info.Size(), append(c.sharedFiles, sharedFile{info.Name(), info.Size()})
 		return os.Link(filepath.Join(c.previous, name), target)
 	}
 	output, err := storefs.CreateLargeFile(vfs.Default, target)
@@ -64,7 +72,7 @@ func (c *treeCopier) copyFile(source, name string) error {
 		return err
 	}
 	size, err := io.Copy(output, input)
-	c.copiedSize += size
+	c.copiedSize, c.copiedNames = c.copiedSize+size, append(c.copiedNames, info.Name())
 	return errors.Join(err, output.Sync(), output.Close(), os.Chtimes(target, time.Time{}, info.ModTime()))
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -102,9 +103,16 @@ func (p *Progress) recordResult(name string, isVerified bool) error {
 // A Pass is one verification of many files. Unless Progress.ResumePass has made it, it skips nothing.
 type Pass struct {
 	Pace ReadPacer
+	// Selection, unless it is nil, holds the base names of the only history segments and archives to verify.
+	Selection map[string]bool
 	// progress may be nil.
 	progress      *Progress
 	skipsVerified bool
+}
+
+// IsSelected takes the name of a history segment or an archive.
+func (p Pass) IsSelected(name string) bool {
+	return p.Selection == nil || p.Selection[filepath.Base(name)]
 }
 
 // VerifyOnce calls verify, unless the pass skips name. verify must return an error for damage too.
