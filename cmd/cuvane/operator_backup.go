@@ -51,7 +51,7 @@ Run it on the node's machine, as the node's user.`,
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Every checksum matches%s, and %s, with any numbered key files beside it, opens the share of each wallet (count %d).\n",
 				scope, settings.KeyFile, result.WalletCount)
-			return verifyImport(command, settings, result.Path)
+			return verifyImport(command, settings, result.Path, isFull)
 		},
 	}
 	command.Flags().StringVar(&configFile, "config", "", "the node's configuration `file`")
@@ -63,11 +63,12 @@ Run it on the node's machine, as the node's user.`,
 }
 
 // verifyImport keeps a backup that fails, because its own node can still restore it.
-func verifyImport(command *cobra.Command, settings *config.Node, path string) error {
+func verifyImport(command *cobra.Command, settings *config.Node, path string, isFull bool) error {
 	participant, err := recovery.NewParticipant(settings, newProgressLogger(command), audit.VerifyState)
 	if err != nil {
 		return err
 	}
+	participant.VerifiesAllHistory = isFull
 	if err := participant.VerifyBackup(path); err != nil {
 		return fmt.Errorf("the backup is kept, but `recover apply --copy-from` would refuse it: %w", err)
 	}

@@ -260,7 +260,9 @@ func printForkPlan(output io.Writer, plan recovery.Plan) {
 func newRecoverApplyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "apply APPROVAL...", Short: "Carry out on a stopped node a plan that three operators signed", Args: cobra.MinimumNArgs(1)}
 	copyDirectories := command.Flags().StringArray("copy-from", nil, "a `directory` with a copy of a data_dir that approve names; repeatable")
+	verifiesAll := command.Flags().Bool("verify-all", false, "check every payment of a source or a copy, and not only the entries after its certificate")
 	return defineRecoveryStep(command, func(participant *recovery.Participant, paths []string) error {
+		participant.VerifiesAllHistory = *verifiesAll
 		approvals, err := recovery.ReadFiles[recovery.SignedPlan](paths)
 		if err != nil {
 			return err

@@ -42,8 +42,8 @@ type Copy struct {
 
 // Verify returns the number of entries that it has replayed. After an error the copy may still be honest, as it is if it has no
 // certificate or its log starts after that. manifests must be the verifier's own. The replay needs about twice the size of the
-// certified state in temporaryDirectory. It does not check that the segments exist.
-func Verify(manifests *cluster.ManifestChain, copied Copy, temporaryDirectory string) (entryCount uint64, err error) {
+// certified state in a directory whose path starts with temporaryPrefix. It does not check that the segments exist.
+func Verify(manifests *cluster.ManifestChain, copied Copy, temporaryPrefix string) (entryCount uint64, err error) {
 	base, err := checkpoint.OpenCertifiedState(copied.Certificates, copied.Shard)
 	if err != nil {
 		return 0, err
@@ -61,14 +61,14 @@ func Verify(manifests *cluster.ManifestChain, copied Copy, temporaryDirectory st
 	if base.Index < stored.BaseIndex && base.Index != appliedIndex || base.Index > appliedIndex {
 		return 0, fmt.Errorf("the certificate has index %d, expected one from the log's base %d to the state's %d", base.Index, stored.BaseIndex, appliedIndex)
 	}
-	return appliedIndex - base.Index, useTemporaryState(base, copied.Shard, temporaryDirectory, func(replayed disk.State) error {
+	return appliedIndex - base.Index, useTemporaryState(base, copied.Shard, temporaryPrefix, func(replayed disk.State) error {
 		return compareWithReplay(manifests.GetFirst(), copied, newReplayState(replayed, copied.State), &base.Certificate, appliedIndex)
 	})
 }
 
 // useTemporaryState calls use with a state that has the records of base.
-func useTemporaryState(base *checkpoint.CertifiedState, shard cluster.Shard, parent string, use func(disk.State) error) (err error) {
-	directory, err := os.MkdirTemp(parent, ".replay-")
+func useTemporaryState(base *checkpoint.CertifiedState, shard cluster.Shard, pathPrefix string, use func(disk.State) error) (err error) {
+	directory, err := os.MkdirTemp(filepath.Split(pathPrefix))
 	if err != nil {
 		return err
 	}

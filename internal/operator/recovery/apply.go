@@ -209,7 +209,7 @@ func (p *Participant) prepareQuarantinedSource(store, copied Store, plan *approv
 				return err
 			}
 		}
-		return importReplica(store, copied, plan.Shard, base, write.Entries)
+		return p.importReplica(store, copied, plan.Shard, base, write.Entries)
 	}, err
 }
 

@@ -44,7 +44,7 @@ func (p *Participant) prepareImport(store Store, copies []Store, plan Plan, resu
 		} else {
 			result.LearnerCount++
 		}
-		return importReplica(store, copied, plan.Shard, base, nil)
+		return p.importReplica(store, copied, plan.Shard, base, nil)
 	}, err
 }
 
@@ -107,17 +107,6 @@ func claimsFreeze(copied Store, plan Plan, stored replica.Survivor, appliedIndex
 	return appliedIndex >= plan.Index || stored.RecoveryTime >= plan.Time && stored.RecoveryIndex <= appliedIndex || slices.Contains(plan.computeHashes(), hash), err
 }
 
-func (p *Participant) verifyCopiedState(copied Store, shard cluster.Shard) error {
-	_, state, err := copied.OpenShard(shard)
-	if err != nil {
-		return err
-	}
-	if err = p.verifyState(p.manifest, shard, state); err != nil && !errors.Is(err, disk.ErrNotLoaded) {
-		return fmt.Errorf("the state is damaged or forged: %w", err)
-	}
-	return err
-}
-
 // isCopyOfPlannedLog reports whether copied has the plan's recovery, or its state at appliedIndex leads to one of plan.CopyHeads.
 func (p *Participant) isCopyOfPlannedLog(copied Store, plan Plan, stored replica.Survivor, appliedIndex uint64) (bool, error) {
 	if stored.RecoveryTime == plan.Time {
@@ -139,8 +128,8 @@ func (p *Participant) isCopyOfPlannedLog(copied Store, plan Plan, stored replica
 
 // importReplica quarantines store's replica of shard, and installs copied's state. The new log starts at base, has copied's
 // entries up to base.LastIndex, and continues with laterEntries.
-func importReplica(store, copied Store, shard cluster.Shard, base disk.LogState, laterEntries []disk.Entry) error {
-	log, state, err := copied.OpenShard(shard)
+func (p *Participant) importReplica(store, copied Store, shard cluster.Shard, base disk.LogState, laterEntries []disk.Entry) error {
+	log, state, err := p.openVerifiedState(copied, shard)
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,8 @@ type header struct {
 type Participant struct {
 	// Sources overrides the proposals of Approve. Inspect then lists every seal that those copies lack.
 	Sources Sources
+	// VerifiesAllHistory makes Apply and VerifyBackup ignore certified states.
+	VerifiesAllHistory bool
 
 	settings *config.Node
 	// manifest is the first one.
@@ -60,6 +62,8 @@ type Participant struct {
 	logger      *slog.Logger
 	now         func() time.Time
 	verifyState StateVerifier
+	// certifiedStates holds the stored states that a certificate has verified.
+	certifiedStates map[disk.State]bool
 }
 
 // A StateVerifier returns an error if the signatures in a shard's state do not support it.
@@ -81,6 +85,7 @@ func NewParticipantWithKeys(
 	return &Participant{
 		settings: settings, manifest: manifests.GetFirst(), keyFiles: keyFiles, credentials: keyFiles.SelectCredentials(manifests), clusterID: manifests.GetClusterID(),
 		node: cluster.NewNodeID(keyFiles.GetOperator(), settings.NodeNumber), logger: logger, now: now, verifyState: verifyState,
+		certifiedStates: make(map[disk.State]bool),
 	}
 }
 

@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -13,6 +16,8 @@ import (
 	"github.com/cuvane/cuvane/internal/node"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/storage"
+	"github.com/cuvane/cuvane/internal/node/storage/certificates"
+	"github.com/cuvane/cuvane/internal/operator/certified"
 )
 
 // overlayPrefix starts the name of a temporary directory that receives what opening a copy writes.
@@ -33,7 +38,29 @@ type Store interface {
 
 type diskStore struct {
 	*storage.Store
-	segments *history.Service
+	segments     *history.Service
+	certificates certificates.Directory
+	set          *storeSet
+}
+
+func (s diskStore) OpenCopy(shard cluster.Shard) (certified.Copy, error) {
+	log, state, err := s.Store.OpenShard(shard)
+	return certified.Copy{Shard: shard, Log: log, State: state, Segments: s.segments, Certificates: s.certificates}, err
+}
+
+func (s diskStore) AdoptSegments(copied certified.Copy) error {
+	if s.set.isBackup {
+		return nil
+	}
+	own, err := node.OpenOfflineHistory(s.set.manifest, s.set.settings.GetHistoryURL())
+	if err != nil {
+		return err
+	}
+	return own.AdoptSegments(copied.Shard, copied.State, copied.Segments)
+}
+
+func (s diskStore) GetTemporaryPrefix() string {
+	return filepath.Join(s.set.overlayParent, overlayPrefix)
 }
 
 func (s diskStore) OpenShard(shard cluster.Shard) (disk.Log, disk.State, error) {
@@ -77,7 +104,9 @@ type storeSet struct {
 	overlayParent string
 	// copyDirectories supply the segments that a store lacks.
 	copyDirectories []string
-	closers         []func() error
+	// isBackup says that the stores are a new backup, which has checked its own segments.
+	isBackup bool
+	closers  []func() error
 }
 
 // open fails if the node is running, because that holds the data directory's lock.
@@ -104,7 +133,8 @@ func (s *storeSet) open(options storage.Options, historyURL string) (Store, erro
 		return nil, err
 	}
 	s.closers = append(s.closers, store.Close)
-	return diskStore{store, segments}, nil
+	original := cmp.Or(options.Overlay, &storage.Overlay{DataDir: options.DataDir})
+	return diskStore{store, segments, certificates.Locate(vfs.Default, original.DataDir), s}, nil
 }
 
 // openOwnStore repairs the node's store. If it is missing, needsStore creates one.
@@ -181,7 +211,7 @@ func (s *storeSet) close(result *error) {
 
 // VerifyBackup checks the states in one of the node's backups as Apply checks those of a copy. The node may be running.
 func (p *Participant) VerifyBackup(directory string) (err error) {
-	stores := storeSet{Participant: p, overlayParent: filepath.Dir(directory), copyDirectories: []string{directory}}
+	stores := storeSet{Participant: p, overlayParent: filepath.Dir(directory), copyDirectories: []string{directory}, isBackup: true}
 	defer stores.close(&err)
 	copies, err := stores.openCopies(storage.OpenExisting)
 	if err != nil {

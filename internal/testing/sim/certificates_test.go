@@ -80,7 +80,7 @@ func (n *node) cloneCopy() certified.Copy {
 }
 
 func (s *scenario) verifyCopy(t *testing.T, copied certified.Copy) error {
-	_, err := certified.Verify(s.findNewestChain(), copied, t.TempDir())
+	_, err := certified.Verify(s.findNewestChain(), copied, t.TempDir()+"/")
 	return err
 }
 
@@ -288,7 +288,7 @@ func TestVerificationOfALaterBackupSkipsTheVerifiedPayments(t *testing.T) {
 			copied := n.cloneCopy()
 			// A read of any segment fails.
 			copied.State, copied.Segments = recordCounter{copied.State, &count}, n.storage.openSegments(&segmentStore{node: n})
-			entryCount := must(certified.Verify(s.findNewestChain(), copied, t.TempDir()))
+			entryCount := must(certified.Verify(s.findNewestChain(), copied, t.TempDir()+"/"))
 			return count + int(entryCount)
 		}
 		initialCount := countReads(1)
@@ -319,7 +319,7 @@ func TestRandomFaultsLeaveUsableCertificates(t *testing.T) {
 						if readErr != nil || certificate.Verify(w.findNewestChain(), 0) != nil || certificate.Index > appliedIndex || certificate.Index < must(copied.Log.Load()).BaseIndex {
 							continue
 						}
-						if _, err := certified.Verify(w.findNewestChain(), copied, t.TempDir()); err == nil {
+						if _, err := certified.Verify(w.findNewestChain(), copied, t.TempDir()+"/"); err == nil {
 							verifiedCount++
 						} else if !errors.Is(err, disk.ErrNotLoaded) && !errors.Is(err, disk.ErrCorrupt) {
 							w.fail("node %v's state does not follow from its certificate: %v", n.id, err)
