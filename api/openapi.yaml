@@ -403,7 +403,7 @@ paths:
         - name: excerpt
           in: query
           schema: {type: string, enum: [all, changes]}
-          description: The hash is that of these events between after and count, as in docs/formats.md, and the signed count is 0.
+          description: The hash is that of these events between after and count, as in docs/certificates.md, and the signed count is 0.
         - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The number of events before the excerpt.}
         - {name: from, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The position of any change from count on. The search for the changes starts there.}
       responses:

@@ -107,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A recovery names its source](recovery-source.md)
 - [Which unrecorded seals a recovery opens](recovery-unrecorded-seals.md)
 - [Verifying the payments of a copied state](verifying-a-copied-state.md)
+- [Verification starts from a certified state](state-certificates.md)
 - [A recovery names what it lost, instead of guessing a time range](reconciliation-list.md)
 - [Closing the gaps of the reconciliation list](reconciliation-gaps.md)
 - [Reconciliation sets offsets, which the command line computes](reconciliation-offsets.md)

@@ -39,7 +39,7 @@ Four shards with 1,200 businesses, 40,000 wallets and 129,000 payments, on 32 co
 | One business at a time, signatures on all cores | 12.6 to 12.8 s |
 | One task for each business | 5.0 to 6.0 s |
 
-The first took 18 s of CPU, or 140 µs for each payment, of which signatures are 44%. The time grows with the whole history.
+The first took 18 s of CPU, or 140 µs for each payment, of which signatures are 44%. The time grows with the whole history, so this check now serves only a state without a [certificate](state-certificates.md).
 
 ## What remains
 

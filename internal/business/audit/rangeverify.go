@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 )
 
@@ -44,7 +45,7 @@ func (v *verifier) readExcerpt(excerpt *excerptLine) error {
 	operators, err := checkQuorum(v.manifests.GetNewest(), statement, excerpt.Attestations)
 	switch {
 	//guard:reject I1 TestRangeExportHidesNoEvent
-	case err != nil:
+	case len(operators) < cluster.Threshold:
 		return fmt.Errorf("the excerpt of records %d to %d was changed, or its attestations are false: %w", excerpt.After+1, excerpt.Through, err)
 	//guard:reject I1 TestRangeExportHidesNoEvent
 	case excerpt.After != v.attestedCount:

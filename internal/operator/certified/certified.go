@@ -49,8 +49,9 @@ func Verify(manifests *cluster.ManifestChain, copied Copy, temporaryPrefix strin
 		return 0, err
 	}
 	defer base.Close()
-	//guard:reject I1 sim.TestCertificateNeedsThreeSignaturesOfTheNewestEpoch
-	if err := base.Verify(manifests, copied.Shard); err != nil {
+	//guard:effect I1 sim.TestCertificateNeedsThreeSignaturesOfTheNewestEpoch
+	err = base.Verify(manifests, copied.Shard)
+	if err != nil {
 		return 0, err
 	}
 	appliedIndex, err := inspect.ReadAppliedIndex(copied.State)
