@@ -27,7 +27,7 @@ func Register(root *cobra.Command) {
 		{"Setup:", []*cobra.Command{newProfileCommand(), newKeyCommand(), newPasskeyCommand(), newBusinessCommand(), newWalletCommand(), newPlatformCommand()}},
 		{"Policies:", []*cobra.Command{newPolicyCommand(), newChangeCommand(), newFreezeCommand(), newUnfreezeCommand(), newAgentCommand(), newBudgetCommand()}},
 		{"Payments:", []*cobra.Command{
-			newPayCommand(), newFetchCommand(), newShowCommand(), newListCommand(), newExportCommand(), newSettlementCommand(), newEventsCommand(), newNotifyCommand(), newAuditCommand(),
+			newPayCommand(), newFetchCommand(), newShowCommand(), newListCommand(), newTotalsCommand(), newExportCommand(), newSettlementCommand(), newEventsCommand(), newNotifyCommand(), newAuditCommand(),
 			newApproveCommand(), newRejectCommand(), newRetractCommand(), newCancelCommand(), newWithdrawCommand(), newConsoleCommand(), newMCPCommand(),
 		}},
 		{"Finance:", []*cobra.Command{newTreasuryCommand(), newStatementCommand()}},

@@ -36,6 +36,8 @@ import type {
   PublicKey,
   Reconciliation,
   Suspension,
+  Totals,
+  TotalsFilter,
   Usage,
   WalletDetails,
   WalletPolicy,
@@ -425,6 +427,12 @@ export class Client {
     const period = { since: since?.toISOString(), until: until?.toISOString() };
     const query = { request_id: requestId, status, payee, agent, ...period };
     return this.#createList(wallet === undefined ? [business] : [business, wallet], { suffix: "/payments", query });
+  }
+
+  /** Lists a business's totals for its admins and readers, by key and then by day. Each item is complete. */
+  listTotals(business: string, { by, key, daily, since, until }: TotalsFilter = {}): List<Totals> {
+    const query = { by, key, daily: daily ? "true" : undefined, since, until };
+    return this.#createList([business], { suffix: "/totals", query });
   }
 
   /** Lists the admin changes that wait for more admins. */

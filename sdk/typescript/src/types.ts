@@ -113,6 +113,40 @@ export interface Usage {
   partial: boolean;
 }
 
+/** The number of some payments, and the sum of their amounts in dollars. */
+export interface PaymentSum {
+  count: number;
+  amount: string;
+}
+
+/** The signed and failed payments of one key. Each is in one sum. A signed one counts even if it never settles. */
+export interface Totals {
+  /** Absent for the whole business, and for the payments without a group or a known agent. */
+  key?: string;
+  /** Set only with `daily`. */
+  day?: string;
+  purchases: PaymentSum;
+  internal_transfers: PaymentSum;
+  /** A withdrawal of another asset than USDC adds no amount. */
+  withdrawals: PaymentSum;
+  failed: PaymentSum;
+  /** The most that the signed payments can cost their wallets in fees and rent, as decimal integers. */
+  max_fees_lamports: string;
+  max_fees_wei: string;
+}
+
+/** Selects and groups totals. Without `by`, an item covers the whole business. */
+export interface TotalsFilter {
+  by?: "wallet" | "payee" | "agent" | "group";
+  /** Selects one wallet, payee, agent or group, according to `by`. */
+  key?: string;
+  /** Gives each UTC day its own item. */
+  daily?: boolean;
+  /** UTC days, as YYYY-MM-DD. `since` is inclusive and `until` is exclusive. */
+  since?: string;
+  until?: string;
+}
+
 /** A business in the platform's list. */
 export interface BusinessSummary {
   id: string;

@@ -66,6 +66,25 @@ test("every spelling of an intent is the same payment", async () => {
   assert.equal((await wallet.pay("order:1", respelled, createAuthorizationBuilder(60))).signature, first.signature);
 });
 
+test("totals sum the signed payments of each payee and day", async () => {
+  const { admin, business, wallet } = await createFixture(cluster, "base");
+  const { day } = await wallet.pay("order-1", { ...INTENT, amount: "1.25" }, builder);
+  const none = { count: 0, amount: "0.000000" };
+  assert.deepEqual(await collectItems(admin.listTotals(business, { by: "payee", daily: true, since: day })), [
+    {
+      key: PAYEES.base,
+      day,
+      purchases: { count: 1, amount: "1.250000" },
+      internal_transfers: none,
+      withdrawals: none,
+      failed: none,
+      max_fees_lamports: "0",
+      max_fees_wei: "0",
+    },
+  ]);
+  assert.deepEqual(await collectItems(admin.listTotals(business, { daily: false, until: day })), []);
+});
+
 test("a payment that is repeated after its authorization has ended is marked as expired", async () => {
   const { wallet } = await createFixture(cluster, "base");
   const first = await wallet.pay("order-1", INTENT, createAuthorizationBuilder(5));
