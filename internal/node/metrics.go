@@ -270,6 +270,8 @@ func (c collector) collectHistory(s sink, status *api.NodeStatus) {
 	s.addGauge("cuvane_history_incomplete_replicas", "Voters whose history segments the node's store lacks, or is not known to have.", float64(unconfirmedCount))
 	s.addCounter("cuvane_history_copied_bytes_total", "The size of the missing history segments that the node has obtained.", c.set.History.CopiedBytes.Load())
 	s.addCounter("cuvane_history_evicted_bytes_total", "Bytes that have moved from the states to history segments.", c.set.History.EvictedBytes.Load())
+	s.addGauge("cuvane_history_missing_indexes", "Indexes of history segments that the node has yet to build.", float64(c.set.GetHistoryStatus().UnindexedCount))
+	s.addCounter("cuvane_history_indexed_bytes_total", "Bytes of indexes that the node has written to its history store.", c.set.History.IndexedBytes.Load())
 	s.addCounter("cuvane_history_cache_misses_total", "Parts of history segments that were read from a store.", c.set.History.LoadCount.Load())
 	_, missingSize := c.set.EstimateDownloads()
 	s.addGauge("cuvane_checkpoint_missing_bytes", "The estimated size of the checkpoints that the node has yet to receive.", float64(missingSize))

@@ -212,7 +212,7 @@ func (n *Node) buildCore(options Options) (err error) {
 		KeyFiles: n.keyring.Store, Manifests: n.keyring.Credentials.Manifests, SaveManifests: n.saveManifests, Attestations: n.settings,
 		Chains: NewChains(n.manifest),
 		Clock:  n.clock, Network: coreNetwork{n}, Storage: coreStorage{n.store, n.retirements},
-		Segments: segments, SegmentRunner: segmentRunner{n.scheduler}, CorrelationDisk: n.poolFiles, ShareCache: n.shares,
+		Segments: segments, SegmentIndexes: segments, SegmentRunner: segmentRunner{n.scheduler}, CorrelationDisk: n.poolFiles, ShareCache: n.shares,
 		Certificates: certificates.Locate(vfs.Default, n.settings.DataDir),
 		Driver:       n.scheduler, Random: rand.Reader, Logger: n.logger,
 	})

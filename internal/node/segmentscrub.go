@@ -74,6 +74,9 @@ func verifyShardSegments(replica *history.State, segments []history.Segment, pas
 			case damage != nil:
 				causes, stepErr = append(causes, damage), errStepFailed
 			case err == nil:
+				if err := replica.VerifyIndexes(segment, pass.Pace); err != nil {
+					return err
+				}
 			case failures.Add(err, func() error { return replica.CheckListing(segment) }):
 				stepErr = errStepFailed
 			default:

@@ -6,6 +6,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math"
+	"sort"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -40,26 +41,27 @@ type eventCursor struct {
 	buffered                []eventSummary
 }
 
-type eventSummary struct {
-	time int64
-	size int
-}
-
-// fillBuffer reads about as many events as the cursor has passed, so that few reads are unused.
-// It leaves out the events from endTime on.
-func (c *eventCursor) fillBuffer(stored disk.Reader, endTime int64) (err error) {
-	count := min(c.nextSerial-c.firstSerial+minReadAhead, maxReadAhead)
-	scanErr := stored.Scan(makeSeriesKey(c.series, c.nextSerial), makeSeriesKey(c.series, c.nextSerial+count), false, func(key, value []byte) bool {
-		var eventTime int64
-		if eventTime, err = record.DecodeEventTime(value); err != nil {
-			err = fmt.Errorf("decode key %x: %w", key, err)
-		} else if eventTime < endTime {
-			c.buffered = append(c.buffered, eventSummary{eventTime, len(value)})
-			return true
+// fillBuffer leaves out the events from endTime on. If sizes lacks the next event, it reads about as many as the cursor has
+// passed, so that few reads are unused.
+func (c *eventCursor) fillBuffer(stored disk.Reader, sizes *eventSizes, endTime int64) (err error) {
+	business := state.ReadBusinessNumber(c.series)
+	summaries, unknownCount := sizes.findSummaries(business, c.nextSerial, min(c.nextSerial-c.firstSerial+minReadAhead, maxReadAhead))
+	if unknownCount > 0 {
+		scanErr := stored.Scan(makeSeriesKey(c.series, c.nextSerial), makeSeriesKey(c.series, c.nextSerial+unknownCount), false, func(key, value []byte) bool {
+			var eventTime int64
+			if eventTime, err = record.DecodeEventTime(value); err != nil {
+				err = fmt.Errorf("decode key %x: %w", key, err)
+			}
+			summaries = append(summaries, eventSummary{eventTime, len(value)})
+			return err == nil && eventTime < endTime
+		})
+		if err = cmp.Or(scanErr, err); err != nil {
+			return err
 		}
-		return false
-	})
-	return cmp.Or(scanErr, err)
+		sizes.addRun(business, eventRun{c.nextSerial, summaries})
+	}
+	c.buffered = summaries[:sort.Search(len(summaries), func(i int) bool { return summaries[i].time >= endTime })]
+	return nil
 }
 
 // cursorHeap orders cursors by the time of their next event, and then by business.
@@ -94,33 +96,6 @@ func (l *LiveState) listEventCursors() (cursors []*eventCursor, err error) {
 	}
 }
 
-// An openSegment describes the events that earlier searches have found too few for a segment.
-type openSegment struct {
-	size       int
-	endSerials map[string]uint64
-}
-
-// addEvents ignores a nil o.
-func (o *openSegment) addEvents(cursors []*eventCursor, size int) {
-	if o == nil {
-		return
-	}
-	o.size += size
-	for _, c := range cursors {
-		o.endSerials[string(c.series)] = c.nextSerial
-	}
-}
-
-// isStillOpen reads only the events after those of l.open, and adds them to it unless they fill the segment.
-func (l *LiveState) isStillOpen(endTime int64) (bool, error) {
-	if l.open == nil || l.open.size == 0 {
-		return false, nil
-	}
-	rest := LiveState{stored: l.stored, limits: Limits{SegmentSize: l.limits.SegmentSize - l.open.size}, endSerials: l.open.endSerials, open: l.open}
-	extents, err := rest.planEvents(endTime)
-	return len(extents) == 0, err
-}
-
 // planEvents returns the extents of the next segment of events, or none if that is still open. It takes the shard's events
 // in the order of cursorHeap. Log time never falls, so no later event can precede one from before endTime.
 func (l *LiveState) planEvents(endTime int64) (extents []extent, err error) {
@@ -130,7 +105,7 @@ func (l *LiveState) planEvents(endTime int64) (extents []extent, err error) {
 	}
 	var remaining cursorHeap
 	for _, c := range cursors {
-		if err := c.fillBuffer(l.stored, endTime); err != nil {
+		if err := c.fillBuffer(l.stored, l.sizes, endTime); err != nil {
 			return nil, err
 		}
 		if len(c.buffered) > 0 {
@@ -139,14 +114,13 @@ func (l *LiveState) planEvents(endTime int64) (extents []extent, err error) {
 	}
 	for size := 0; size < l.limits.SegmentSize; {
 		if len(remaining) == 0 {
-			l.open.addEvents(cursors, size)
 			return nil, nil
 		}
 		c := remaining[0]
 		l.lag = time.Duration(endTime-c.buffered[0].time) * time.Millisecond
 		size, c.nextSerial, c.buffered = size+c.buffered[0].size, c.nextSerial+1, c.buffered[1:]
 		if len(c.buffered) == 0 {
-			if err := c.fillBuffer(l.stored, endTime); err != nil {
+			if err := c.fillBuffer(l.stored, l.sizes, endTime); err != nil {
 				return nil, err
 			}
 		}

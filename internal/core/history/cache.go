@@ -6,11 +6,13 @@ import (
 	"unsafe"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/cuvane/cuvane/internal/core/history/paymentindex"
 )
 
 const (
-	// headerIndex takes the place of a page's index in the partID of a header.
-	headerIndex = -1
+	// These take the place of a page's index in the partID of a header, of a stored table, and of a summary of events.
+	headerIndex, tableIndex, summaryIndex = -1, -2, -3
 	// minCachedCount lets a header and its page stay in memory together, whatever their sizes.
 	minCachedCount = 2
 )
@@ -20,7 +22,7 @@ type partID struct {
 	index int
 }
 
-// A part is a segment's verified header or one of its verified pages. It is immutable.
+// A part is a segment's verified header or one of its verified pages, or else a table of package paymentindex. It is immutable.
 type part struct {
 	header header
 	// hasOffsets says that header has the offsets of the object in the node's own store.
@@ -28,10 +30,14 @@ type part struct {
 	records    sortedRecords
 	// data is the directory or the uncompressed page that header or records refer to.
 	data []byte
+	// One of table and entries is set instead of the fields above, and takes entriesSize bytes.
+	table       *paymentindex.Table
+	entries     paymentindex.Entries
+	entriesSize int
 }
 
 func (p *part) getMemorySize() int {
-	return len(p.data) + cap(p.header)*int(unsafe.Sizeof(pageEntry{})) + cap(p.records)*int(unsafe.Sizeof(keyValue{}))
+	return int(unsafe.Sizeof(*p)) + p.entriesSize + len(p.data) + cap(p.header)*int(unsafe.Sizeof(pageEntry{})) + cap(p.records)*int(unsafe.Sizeof(keyValue{}))
 }
 
 // A partCache holds the most recently used parts of all shards.

@@ -150,7 +150,11 @@ func findExtent(stored disk.Reader, key []byte, descending bool) (extent, error)
 }
 
 func (e extent) loadSegment(stored disk.Reader) (Segment, error) {
-	key := makeSegmentKey(Kind(e.firstKey[0]), e.segmentNumber)
+	return loadSegment(stored, Kind(e.firstKey[0]), e.segmentNumber)
+}
+
+func loadSegment(stored disk.Reader, kind Kind, number uint64) (Segment, error) {
+	key := makeSegmentKey(kind, number)
 	value, _, err := stored.Get(key)
 	if err != nil {
 		return Segment{}, err

@@ -10,4 +10,7 @@
 // for checkpoints: it shows a state as if every closed segment had been evicted.
 //
 // Every page is verified against the root in the catalog, so neither the store nor a peer is trusted.
+//
+// Each replica also derives tables of package paymentindex from its segments of events, and keeps them in the same store.
+// They have only checksums, and never come from a peer. A query that cannot read a table scans its segments instead.
 package history

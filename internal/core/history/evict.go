@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"sync/atomic"
@@ -26,9 +25,7 @@ type evictor struct {
 	evictedIndex, searchedHashLimit uint64
 	// evictionLag is the log time for which the latest evicted segment had been closed.
 	evictionLag time.Duration
-	// open spares a slowly filling shard the repeated reads of its events. Only EvictSegment uses it too. It omits the
-	// search that follows an eviction, because a busy shard closes a segment before the next.
-	open *openSegment
+	sizes       eventSizes
 	// hashSerialLimit is the argument of KeepHashes plus one, or zero. hasMissedSegment overrides it until no closed segment is left.
 	hashSerialLimit  atomic.Uint64
 	hasMissedSegment atomic.Bool
@@ -83,7 +80,7 @@ func (s *State) EvictSegment() (size int, err error) {
 	snapshot := s.State.NewSnapshot()
 	live := NewLiveState(snapshot, s.config.Limits)
 	hasMissedSegment := s.hasMissedSegment.Load()
-	if live.open = s.open; !hasMissedSegment {
+	if live.sizes = &s.sizes; !hasMissedSegment {
 		live.hashSerialLimit = s.hashSerialLimit.Load()
 	}
 	var closed *closedSegment
@@ -96,19 +93,15 @@ func (s *State) EvictSegment() (size int, err error) {
 	}
 	if closed == nil {
 		s.hasMissedSegment.CompareAndSwap(hasMissedSegment, false)
-		s.searchedHashLimit = live.hashSerialLimit
-		s.evictedIndex, s.open = index, cmp.Or(s.open, &openSegment{endSerials: map[string]uint64{}})
+		s.evictedIndex, s.searchedHashLimit = index, live.hashSerialLimit
 		return 0, nil
 	}
-	s.open = nil
-	object := encodeObject(closed.Segment, closed.directory, closed.pages)
-	for _, page := range closed.pages {
-		pagePool.Release(page)
-	}
-	if err := s.writeObject(closed.Segment, object); err != nil {
+	unindexed, err := s.storeSegment(closed)
+	if err != nil {
+		s.sizes.removeAll() // Otherwise it would grow while the store is down.
 		return 0, err
 	}
-	batch := s.NewBatch()
+	batch := s.State.NewBatch()
 	for _, e := range closed.extents {
 		batch.DeleteRange(e.firstKey, makeUpperBound(e.lastKey))
 	}
@@ -118,9 +111,28 @@ func (s *State) EvictSegment() (size int, err error) {
 	if err := batch.Commit(); err != nil {
 		return 0, err
 	}
+	s.sizes.removeEvicted(closed.extents)
 	s.EvictedBytes.Add(uint64(closed.Size))
 	s.evictionLag = live.lag
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addUnindexed(unindexed...)
 	return closed.Size, nil
+}
+
+// storeSegment writes a segment's object and, unless payments queue for the node, its table. It releases the pages, and
+// returns the nodes that end with the segment and are left to Maintain.
+func (s *State) storeSegment(closed *closedSegment) (unindexed []indexNode, err error) {
+	err = s.writeObject(closed.Segment, encodeObject(closed.Segment, closed.directory, closed.pages))
+	if err == nil && closed.Kind == KindEvents && s.config.Indexes != nil {
+		if unindexed = listNodesEndingAt(closed.Number); s.getSpareFraction() == 1 && s.indexSegment(closed.Segment, closed.pages) == nil {
+			unindexed = unindexed[1:]
+		}
+	}
+	for _, page := range closed.pages {
+		pagePool.Release(page)
+	}
+	return unindexed, err
 }
 
 // EvictBacklog evicts every closed segment of a state that Maintain does not see, so that a replay of a long log does not

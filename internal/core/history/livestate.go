@@ -16,8 +16,8 @@ import (
 type LiveState struct {
 	stored disk.Reader
 	limits Limits
-	// open, if set, is shared with the earlier searches since the latest eviction.
-	open *openSegment
+	// sizes is nil outside an eviction.
+	sizes *eventSizes
 	// hashSerialLimit, unless it is zero, hides the blocks of hashes from that serial on. Only an eviction sets it.
 	hashSerialLimit uint64
 	// The other fields describe the segments that are closed but not evicted. endSerials holds the end of each series' part.
@@ -124,11 +124,7 @@ func (l *LiveState) planSegment() ([]extent, error) {
 		l.lag = l.limits.MinAge
 		return extents, err
 	}
-	endTime := meta.Head.Time - l.limits.MinAge.Milliseconds()
-	if isOpen, err := l.isStillOpen(endTime); isOpen {
-		return nil, err
-	}
-	return l.planEvents(endTime)
+	return l.planEvents(meta.Head.Time - l.limits.MinAge.Milliseconds())
 }
 
 func (l *LiveState) allocateNumber(kind Kind) (uint64, error) {

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,11 @@ type loader struct {
 	*Service
 	shard  cluster.Shard
 	prefix string
+	// number differs between the loaders of a Service.
+	number uint64
+	// indexDigests caches the results of computeDigest above level zero. A catalog only grows, so they stay valid.
+	indexDigests sync.Map
+	indexQueue
 
 	loads                   map[partID]*load
 	queued                  []*load
@@ -39,7 +45,10 @@ type loader struct {
 }
 
 func (s *Service) newLoader(shard cluster.Shard) *loader {
-	return &loader{Service: s, shard: shard, prefix: formatShardPrefix(s.config.ClusterID, shard), loads: map[partID]*load{}, recordLoads: map[string]*load{}}
+	return &loader{
+		Service: s, shard: shard, prefix: formatShardPrefix(s.config.ClusterID, shard), number: s.loaderCount.Add(1),
+		loads: map[partID]*load{}, recordLoads: map[string]*load{},
+	}
 }
 
 // A load reads one part from the store or, failing that, from a peer. It implements disk.PendingRead.

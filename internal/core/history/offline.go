@@ -8,8 +8,8 @@ import (
 
 const (
 	offlineCacheSize = 64 << 20
-	// maxOfflineTasks exceeds the number of goroutines that read at once, each of which starts one load.
-	maxOfflineTasks = 1 << 12
+	// maxOfflineTasks exceeds the tasks of all goroutines that read at once, each of which starts one load or batch.
+	maxOfflineTasks = maxParallelReads << 10
 )
 
 // callerRunner is a Runner whose tasks run on the goroutines that wait.

@@ -147,13 +147,26 @@ func (s *scan) visitPages(e extent, lower, upper []byte) error {
 	}
 	start := directory.header.findPage(lower)
 	end := max(directory.header.countPagesBelow(upper), start)
+	var requests []partRequest
 	for offset := range iterate(directory.header[start:end], s.descending) {
-		page, err := s.getPart(segment, start+offset, directory)
-		if err != nil {
-			return err
+		requests = append(requests, partRequest{segment, start + offset, directory})
+	}
+	// The number of pages that are read at once grows with the scan, so that few are unused.
+	for count := 1; len(requests) > 0; requests, count = requests[count:], min(4*count, maxParallelReads) {
+		count = min(count, len(requests))
+		pages := make([]*part, count)
+		if count > 1 && s.mode == loadAwaited {
+			pages = s.prefetchParts(requests[:count])
 		}
-		if _ = page.records.Scan(lower, upper, s.descending, s.visitRecord); s.isStopped {
-			break
+		for i, page := range pages {
+			if page == nil {
+				if page, err = s.getPart(segment, requests[i].index, directory); err != nil {
+					return err
+				}
+			}
+			if _ = page.records.Scan(lower, upper, s.descending, s.visitRecord); s.isStopped {
+				return nil
+			}
 		}
 	}
 	return nil

@@ -12,6 +12,8 @@ const (
 	// maxCopies bounds the segments that a node copies from peers at once. Round trips limit the rate of small ones, so up to
 	// maxSmallCopies run while their total size is at most maxRangeSize.
 	maxCopies, maxSmallCopies = 8, maxServedRequests / 2
+	// maxCopyShare is the multiple of maxBytesPerSecond at which an idle node copies.
+	maxCopyShare = 4
 	// maxListings bounds the shards whose objects a node lists at once.
 	maxListings = 4
 	// pollsPerListing is the time between two listings of a shard's objects, in units of State.getPollInterval.
@@ -186,21 +188,12 @@ func (s *State) checkCopySpace() error {
 	return err
 }
 
-// getCopyShare lets the copies of an idle node run at maxCopyShare times maxBytesPerSecond.
-func (s *State) getCopyShare() float64 {
-	const maxCopyShare = 4
-	if s.config.GetSpareFraction == nil {
-		return maxCopyShare
-	}
-	return maxCopyShare * s.config.GetSpareFraction()
-}
-
 // finishCopy delays only segment if the peers lack it, as they do until they have evicted it.
 func (s *State) finishCopy(segment Segment, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.runningCopySize -= segment.Size
-	if s.copies.release(segment.Size, s.getCopyShare()); err != nil {
+	if s.copies.release(segment.Size, maxCopyShare*s.getSpareFraction()); err != nil {
 		if s.waiting = append(s.waiting, waitingCopy{segment, s.now + s.getRetryDelay()}); !errors.Is(err, errUnavailable) {
 			s.nextCopyAt = s.now + s.getRetryDelay()
 		}

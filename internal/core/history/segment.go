@@ -171,13 +171,23 @@ func (e *pageEntry) decompressPage(stored, buffer []byte) ([]byte, error) {
 // decodePage takes a verified page, which the result aliases.
 func (e *pageEntry) decodePage(page []byte) (*part, error) {
 	decoded := &part{data: page}
-	for len(page) > 0 {
-		d := codec.NewDecoder(page[min(len(e.firstKey), len(page)):])
-		value := d.ReadBytes()
-		if d.Err() != nil {
-			return nil, fmt.Errorf("%w: the page with first key %x: %w", errDamaged, e.firstKey, d.Err())
-		}
-		decoded.records, page = append(decoded.records, keyValue{page[:len(e.firstKey):len(e.firstKey)], value}), page[len(page)-d.Len():]
+	if err := visitPageRecords(page, len(e.firstKey), func(key, value []byte) error {
+		decoded.records = append(decoded.records, keyValue{key, value})
+		return nil
+	}); err != nil {
+		return nil, fmt.Errorf("%w: the page with first key %x: %w", errDamaged, e.firstKey, err)
 	}
 	return decoded, nil
+}
+
+// visitPageRecords passes slices of page, until visit returns an error.
+func visitPageRecords(page []byte, keySize int, visit func(key, value []byte) error) (err error) {
+	for len(page) > 0 && err == nil {
+		d := codec.NewDecoder(page[min(keySize, len(page)):])
+		value := d.ReadBytes()
+		if err = d.Err(); err == nil {
+			page, err = page[len(page)-d.Len():], visit(page[:keySize:keySize], value)
+		}
+	}
+	return err
 }

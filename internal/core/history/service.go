@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history/paymentindex"
 	"github.com/cuvane/cuvane/internal/core/peers"
 )
 
@@ -48,8 +49,10 @@ type Config struct {
 	// CacheSize bounds the bytes of the pages in memory.
 	CacheSize int
 	Store     Store
-	Runner    Runner
-	Logger    *slog.Logger
+	// Indexes holds the tables of package paymentindex, and is usually Store. If it is nil, queries scan the segments.
+	Indexes Store
+	Runner  Runner
+	Logger  *slog.Logger
 	// ListPeers returns the responsive nodes that may have segments of a shard, in the order in which to ask them. It
 	// varies that order with choice. Network may be nil if it returns none.
 	ListPeers func(shard cluster.Shard, choice uint64) []cluster.NodeID
@@ -64,8 +67,11 @@ type Service struct {
 	EvictedBytes, CopiedBytes atomic.Uint64
 	// LoadCount counts the headers and pages that were not in the cache.
 	LoadCount atomic.Uint64
+	// IndexedBytes counts the stored bytes of the tables that were written.
+	IndexedBytes atomic.Uint64
 
-	config Config
+	config      Config
+	loaderCount atomic.Uint64
 
 	// mutex guards the fields below, and the mutable fields of the service's loaders and States.
 	mutex sync.Mutex
@@ -91,7 +97,11 @@ type Service struct {
 	// runningCopySize is the uncompressed size of the segments that are being copied.
 	runningCopySize int
 
-	evictions, copies, listings, searches taskLimiter
+	// batches holds the running batches. None starts before nextBatchAt.
+	batches     []*batch
+	nextBatchAt time.Duration
+
+	evictions, copies, listings, searches, indexings, indexListings taskLimiter
 	peerRequests
 	server
 }
@@ -103,7 +113,7 @@ func NewService(config Config) *Service {
 		peerRequests: peerRequests{timeoutTimes: map[cluster.NodeID]time.Duration{}},
 		server:       server{hasMissedRequest: map[cluster.Shard]bool{}, exports: map[cluster.Shard]*shardExports{}},
 		evictions:    taskLimiter{freeCount: maxEvictions}, copies: taskLimiter{freeCount: maxSmallCopies}, listings: taskLimiter{freeCount: maxListings},
-		searches: taskLimiter{freeCount: 1},
+		searches: taskLimiter{freeCount: 1}, indexings: taskLimiter{freeCount: maxIndexings}, indexListings: taskLimiter{freeCount: maxListings},
 	}
 }
 
@@ -124,6 +134,23 @@ func (s *Service) Tick(now time.Duration) {
 	s.unhedgedLoads = slices.DeleteFunc(s.unhedgedLoads, (*load).hedgeIfDue)
 	maps.DeleteFunc(s.exports, func(_ cluster.Shard, exports *shardExports) bool { return now >= exports.expiresAt })
 	s.expireRequests()
+	s.expireBatches()
+}
+
+// findCachedPart returns nil if the cache lacks id.
+func (s *Service) findCachedPart(id partID) *part {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	cached, _ := s.cache.Get(id)
+	return cached
+}
+
+// getSpareFraction is Config.GetSpareFraction.
+func (s *Service) getSpareFraction() float64 {
+	if s.config.GetSpareFraction == nil {
+		return 1
+	}
+	return s.config.GetSpareFraction()
 }
 
 func (s *Service) cachePart(id partID, loaded *part) {
@@ -141,7 +168,7 @@ func (s *Service) GetStoreError() error {
 
 // isObjectError reports whether err concerns one object, and not the whole store.
 func isObjectError(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errDamaged)
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errDamaged) || errors.Is(err, paymentindex.ErrDamaged)
 }
 
 // recordReadResult takes the result of a read of one object.

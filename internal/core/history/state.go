@@ -18,6 +18,7 @@ type State struct {
 	evictor
 	exporter
 	restorer
+	indexer
 }
 
 // Open returns the State of stored, which must not be a State itself.
@@ -72,6 +73,8 @@ type Status struct {
 	MissingDigest, AbsentDigest SetDigest
 	// NeedsFlush asks the caller to write its applied entries to the state at once, for the next eviction or export.
 	NeedsFlush bool
+	// UnindexedCount is the number of tables that are known to be absent or damaged.
+	UnindexedCount int
 }
 
 // IsComplete reports whether the store is known to have every segment.
@@ -94,7 +97,7 @@ func (s Status) GetState() api.HistoryState {
 	return api.HistoryUnknown
 }
 
-// Maintain starts the evictions that are due and, if mayCopy, the copies of missing segments from peers. It never blocks.
+// Maintain starts the evictions and tables that are due and, if mayCopy, the copies of missing segments from peers. It never blocks.
 func (s *State) Maintain(mayCopy bool) Status {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -105,7 +108,11 @@ func (s *State) Maintain(mayCopy bool) Status {
 	if mayCopy {
 		s.startCopies()
 	}
-	return Status{s.isListed, len(s.missing), s.missingSize, s.missingDigest, s.absentDigest, needsFlush}
+	if s.config.Indexes != nil {
+		s.startIndexListing()
+		s.startIndexing()
+	}
+	return Status{s.isListed, len(s.missing), s.missingSize, s.missingDigest, s.absentDigest, needsFlush, len(s.unindexed)}
 }
 
 // getPollInterval returns the time between two searches for a closed segment.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/query"
+	"github.com/cuvane/cuvane/internal/core/logformat"
 )
 
 func listTotals(lister *query.Lister, filter api.TotalsFilter, limit int) []api.Totals {
@@ -64,4 +65,28 @@ func TestTotalsRejectInvalidCalls(t *testing.T) {
 	for _, caller := range []actor{agent1, approver1, unauthorized} {
 		expectEqual(t, "result for a key that is no reader", summarizeError(getError(f.openLister(caller.key).ListTotals(api.TotalsFilter{}, "", 1))), "forbidden")
 	}
+}
+
+func TestTotalsSeparateWithdrawalsAndFailuresAndOmitRefunds(t *testing.T) {
+	f := newTreasuryFixture(t, api.GroupLimits{})
+	f.finish(f.reserve("purchase", 1))
+	f.finish(f.transfer("team-a", 20))
+	f.expect(f.call(admin1, "PUT", withdrawalPath, testWithdrawal), "ok")
+	f.finish(f.submit(f.signWithdrawal(admin1, testWithdrawal, 1)))
+	for requestID, amount := range map[string]api.Amount{"failed": 30, "refunded": 40} {
+		request := f.signPayment(agent1, requestID, requestID, amount)
+		if requestID == "refunded" {
+			request.Signature[40] ^= 1
+		}
+		f.apply(f.AppendRequest(nil, request))
+		seal := newSeal(f.ListOpenPayments()[0])
+		f.apply(logformat.AppendSeal(nil, seal))
+		f.apply(logformat.AppendFailure(nil, newFailure(seal, 0)))
+	}
+	expectEqual(t, "totals", listTotals(f.openLister(admin1.key), api.TotalsFilter{}, 1), []api.Totals{{
+		Purchases: api.PaymentSum{Count: 1, Amount: 1}, InternalTransfers: api.PaymentSum{Count: 1, Amount: 20},
+		Withdrawals: api.PaymentSum{Count: 1, Amount: 5000}, Failed: api.PaymentSum{Count: 1, Amount: 30}, MaxFeesLamports: api.NewUnits(15_000),
+	}})
+	f.advance(time.Second)
+	f.checkIndexedQueries(0)
 }

@@ -131,6 +131,8 @@ type Config struct {
 	// Segments holds the history segments, and SegmentRunner runs the tasks that wait for it or for old log entries.
 	Segments      history.Store
 	SegmentRunner history.Runner
+	// SegmentIndexes is history.Config.Indexes.
+	SegmentIndexes history.Store
 	// CorrelationDisk, if set, holds most of the pool of ECDSA correlations.
 	CorrelationDisk supply.Disk
 	// Certificates, if set, holds the replicas' certified states.

@@ -17,7 +17,7 @@ const maxPrefetchedLoads = 32
 func (s *Set) newHistoryService() *history.Service {
 	config := &s.config
 	return history.NewService(history.Config{
-		ClusterID: s.clusterID, Limits: config.Tuning.History, CacheSize: config.Tuning.HistoryCacheSize, Store: config.Segments,
+		ClusterID: s.clusterID, Limits: config.Tuning.History, CacheSize: config.Tuning.HistoryCacheSize, Store: config.Segments, Indexes: config.SegmentIndexes,
 		Runner: config.SegmentRunner, Logger: config.Logger, ListPeers: s.listSegmentPeers, Network: s.network, GetSpareFraction: s.SpareCapacity.GetFraction,
 	})
 }
@@ -56,11 +56,12 @@ func (m *member) maintainHistory() {
 // GetHistory returns the history of the running replica, or nil.
 func (s *Shard) GetHistory() *history.State { return s.history.Load() }
 
-// GetHistoryStatus returns the sums of the replicas' missing segments.
+// GetHistoryStatus returns the sums of the replicas' missing segments and tables.
 func (s *Set) GetHistoryStatus() (total history.Status) {
 	for _, shard := range s.shards {
 		status := shard.GetStatus().History
 		total.MissingCount, total.MissingSize = total.MissingCount+status.MissingCount, total.MissingSize+status.MissingSize
+		total.UnindexedCount += status.UnindexedCount
 	}
 	return total
 }

@@ -79,6 +79,8 @@ func TestOldSignaturesSurviveFiveRebuildsInTurnWithASlowStore(t *testing.T) {
 	f.waitForSegments(f.fillSegment(0))
 	f.waitUntilArchived()
 	bucket.isSlow.Store(true)
+	isIndex := func(key string) bool { return strings.HasSuffix(key, ".index") }
+	var deletedIndexes []string
 	for index, node := range f.nodes {
 		prefix := node.GetID().String() + "/"
 		expected := bucket.listKeys(prefix)
@@ -91,9 +93,14 @@ func TestOldSignaturesSurviveFiveRebuildsInTurnWithASlowStore(t *testing.T) {
 			report, err := health.Collect(t.Context(), f.admin)
 			return err == nil && report.State == health.Healthy
 		})
-		if actual := bucket.listKeys(prefix); slices.ContainsFunc(expected, func(key string) bool { return !slices.Contains(actual, key) }) {
+		if actual := bucket.listKeys(prefix); slices.ContainsFunc(expected, func(key string) bool { return !isIndex(key) && !slices.Contains(actual, key) }) {
 			t.Fatalf("the cluster is healthy while node %s has the segments %v, expected %v", node.GetID(), actual, expected)
 		}
+		deletedIndexes = append(deletedIndexes, slices.DeleteFunc(expected, func(key string) bool { return !isIndex(key) })...)
 	}
+	f.waitUntil("the nodes have built their indexes again", func() bool {
+		actual := bucket.listKeys("")
+		return len(deletedIndexes) > 0 && !slices.ContainsFunc(deletedIndexes, func(key string) bool { return !slices.Contains(actual, key) })
+	})
 	f.checkPayments()
 }

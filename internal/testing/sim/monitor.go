@@ -330,7 +330,7 @@ func (m *monitor) checkUnsealedRounds() {
 func (m *monitor) checkStates() {
 	w := m.world
 	w.waitUntil(recoveryTimeout, "all replicas have their segments", func() bool {
-		return w.hasConverged() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.isDishonest && !n.hasAllSegments() })
+		return w.hasConverged() && !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.isDishonest && (!n.hasAllSegments() || n.isIndexing()) })
 	})
 	for _, n := range w.nodes {
 		if n.isDishonest {
@@ -341,6 +341,8 @@ func (m *monitor) checkStates() {
 			if status := n.getStatus(committed.shard); status.IsTrusted() && !status.IsRemoved &&
 				!bytes.Equal(committed.encodeState(), encodeState(n.storage.openHistory(committed.shard))) {
 				w.fail("replicas disagree: node %v's state of shard %d at index %d differs from a replay of the log", n.id, committed.shard, status.Applied)
+			} else if status.IsTrusted() && !status.IsRemoved {
+				n.checkTotals(committed.shard)
 			}
 		}
 		n.kill()

@@ -119,7 +119,7 @@ func (n *node) start() {
 		Self: n.id, Manifests: n.manifests, SaveManifests: p.saveManifests, Attestations: n, KeyFiles: n.keyFiles, Rules: n,
 		Chains: p.chains, Bans: p.liveBans, Tuning: w.tuning, CorrelationDisk: p.openCorrelationDisk(),
 		Clock: p, Network: p, Storage: n.storage, Driver: p, Random: w.source, Logger: w.logger.With("node", n.id),
-		Segments: &n.storage.segments, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes, LostShards: n.lostShards,
+		Segments: &n.storage.segments, SegmentIndexes: indexStore{&n.storage.segments}, SegmentRunner: p, AppliedRecoveryTimes: n.appliedRecoveryTimes, LostShards: n.lostShards,
 		RequiredFreezes: n.requiredFreezes, Certificates: n.storage.selectCertificates(),
 	})
 	p.set.SetDraining(n.isDraining)

@@ -2,12 +2,16 @@ package sim
 
 import (
 	"errors"
+	"math"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
 	"github.com/cuvane/cuvane/internal/core/history"
 	"github.com/cuvane/cuvane/internal/core/history/historytest"
+	"github.com/cuvane/cuvane/internal/core/history/paymentindex"
 )
 
 // Every simulated cluster has segments of a few events and a cache of a few pages, so that all its faults cross the tiers.
@@ -21,6 +25,36 @@ type segmentStore struct {
 	node *node
 	// delay precedes each task that uses the store.
 	delay time.Duration
+	// indexes is apart from the segments only so that tests can count those.
+	indexes historytest.Store
+}
+
+// DeleteAll also deletes the indexes.
+func (s *segmentStore) DeleteAll() {
+	s.Store.DeleteAll()
+	s.indexes.DeleteAll()
+}
+
+// indexStore implements history.Store with the indexes of a segmentStore, and with its faults.
+type indexStore struct{ *segmentStore }
+
+func (s indexStore) getObjects() *historytest.Store {
+	s.indexes.ReadErr, s.indexes.WriteErr = s.ReadErr, s.WriteErr
+	return &s.indexes
+}
+
+func (s indexStore) Put(name string, data []byte) error { return s.getObjects().Put(name, data) }
+
+func (s indexStore) List(prefix string, visit func(string)) error {
+	return s.getObjects().List(prefix, visit)
+}
+
+func (s indexStore) ReadRange(name string, offset, length int) ([]byte, error) {
+	return s.getObjects().ReadRange(name, offset, length)
+}
+
+func (s indexStore) ReadBulkRange(name string, offset, length int) ([]byte, error) {
+	return s.ReadRange(name, offset, length)
 }
 
 func (s *segmentStore) Put(name string, data []byte) error {
@@ -94,4 +128,48 @@ func (n *node) hasAllSegments() bool {
 		}
 	}
 	return isComplete
+}
+
+// isIndexing reports whether the node's store works, and lacks a table.
+func (n *node) isIndexing() bool {
+	store := &n.storage.segments
+	return store.ReadErr == nil && store.WriteErr == nil && n.process.set.GetHistoryStatus().UnindexedCount > 0
+}
+
+// A taskQueue implements history.Runner for a check, which has no process.
+type taskQueue []func()
+
+func (q *taskQueue) StartTask(task func()) { *q = append(*q, task) }
+
+func (q *taskQueue) WaitUntilClosed(<-chan struct{}) {
+	for ; len(*q) > 0; *q = (*q)[1:] {
+		(*q)[0]()
+	}
+}
+
+// checkTotals compares the totals by wallet in the stored indexes of the node's replica with those of its events.
+func (n *node) checkTotals(id cluster.Shard) {
+	sumTables := func(tables ...paymentindex.Entries) map[paymentindex.Term][]paymentindex.DayTotals {
+		sums := map[paymentindex.Term][]paymentindex.DayTotals{}
+		for _, entry := range slices.Concat(tables...) {
+			sums[entry.Term] = entry.AddDays(sums[entry.Term], 0, math.MaxUint64)
+		}
+		return sums
+	}
+	snapshot := history.NewService(history.Config{
+		ClusterID: n.world.credentials.manifest.ComputeClusterID(), Limits: historyLimits, CacheSize: 1 << 20, Store: &n.storage.segments,
+		Indexes: indexStore{&n.storage.segments}, Runner: new(taskQueue), ListPeers: func(cluster.Shard, uint64) []cluster.NodeID { return nil },
+	}).Open(id, n.storage.disks[id].State()).NewSnapshot()
+	searcher := snapshot.(paymentindex.Searcher)
+	for number := uint32(1); number <= uint32(len(n.world.businesses)); number++ {
+		count := must(searcher.CountEvictedEvents(number))
+		selected := paymentindex.Range{
+			Lower: paymentindex.MakeTerm(number, paymentindex.ByWallet, nil), Upper: paymentindex.MakeTerm(number, paymentindex.ByWallet+1, nil), MaxCount: math.MaxInt32,
+		}
+		indexed := must(searcher.SelectEntries(selected, 1, count, func() bool { return false }))
+		if !reflect.DeepEqual(sumTables(indexed...), sumTables(must(paymentindex.SummarizeEvents(snapshot, number, paymentindex.ByWallet, 1, count)))) {
+			n.world.fail("wrong totals: node %v's indexes of business %d in shard %d differ from its events", n.id, number, id)
+		}
+	}
+	mustSucceed(snapshot.Close())
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/cuvane/cuvane/internal/core/codec"
 )
@@ -60,6 +61,15 @@ type Entries []Entry
 
 func (e Entries) findTerm(term Term) (index int, isFound bool) {
 	return slices.BinarySearchFunc(e, term, func(entry Entry, term Term) int { return strings.Compare(string(entry.Term), string(term)) })
+}
+
+// GetMemorySize is an estimate.
+func (e Entries) GetMemorySize() int {
+	size := cap(e) * int(unsafe.Sizeof(Entry{}))
+	for _, entry := range e {
+		size += len(entry.Term) + cap(entry.value)
+	}
+	return size
 }
 
 // A Range selects the first MaxCount entries with a term in [Lower, Upper).

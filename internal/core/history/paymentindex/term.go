@@ -57,16 +57,18 @@ func (t Term) FormatValue() string {
 	value := t.GetValue()
 	switch t.GetDimension() {
 	case ByPayee:
-		payee := api.Address{Chain: api.Chain(value[0])}
-		if copy(payee.Bytes[:], value[1:]) == 0 {
+		if len(value) <= 1 {
 			return ""
 		}
+		payee := api.Address{Chain: api.Chain(value[0])}
+		copy(payee.Bytes[:], value[1:])
 		return payee.String()
 	case ByAgent:
-		if api.Key(value) == (api.Key{}) {
+		var agent api.Key
+		if copy(agent[:], value); agent == (api.Key{}) {
 			return ""
 		}
-		return api.Key(value).String()
+		return agent.String()
 	default:
 		return string(value)
 	}

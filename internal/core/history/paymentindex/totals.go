@@ -33,24 +33,43 @@ type DayTotals struct {
 	values [valueCount]uint64
 }
 
-// newDayTotals takes a payment that is signed or has failed.
-func newDayTotals(payment *record.Payment) DayTotals {
-	totals, class := DayTotals{Day: uint64(payment.DecidedAt / record.DayLength)}, purchases
+// A paymentCost is what one final payment adds to DayTotals.
+type paymentCost struct {
+	day, amount, fee uint64
+	// These are indexes of DayTotals.values.
+	class, feeUnit uint8
+	isCounted      bool
+}
+
+func computeCost(payment *record.Payment) paymentCost {
+	cost := paymentCost{day: uint64(payment.DecidedAt / record.DayLength), amount: uint64(payment.Intent.Amount), feeUnit: lamports, isCounted: true}
 	switch {
+	// A recovery can supersede a refusal, but no other final event. It then adds a failed one, so totals never need a correction.
+	case payment.Status == api.StatusRefused:
+		return paymentCost{}
 	case payment.Status == api.StatusFailed:
-		class = failures
+		cost.class = failures
+		return cost
 	case payment.Withdrawal != nil:
-		class = withdrawals
+		cost.class = withdrawals
 	case payment.GetPayeeWallet() != "":
-		class = internalTransfers
+		cost.class = internalTransfers
 	}
-	totals.values[class], totals.values[class+1] = 1, uint64(payment.Intent.Amount)
-	if class != failures && payment.Intent.Payee.Chain == api.ChainBase {
-		totals.values[wei] = evm.DeriveFee(payment.CompactTransaction)
-	} else if class != failures {
-		totals.values[lamports] = solana.DeriveFee(payment.CompactTransaction, &payment.Intent, payment.RequestID)
+	if payment.Intent.Payee.Chain == api.ChainBase {
+		cost.fee, cost.feeUnit = evm.DeriveFee(payment.CompactTransaction), wei
+	} else {
+		cost.fee = solana.DeriveFee(payment.CompactTransaction, &payment.Intent, payment.RequestID)
 	}
-	return totals
+	return cost
+}
+
+func (c *paymentCost) addToDays(days []DayTotals) []DayTotals {
+	if !c.isCounted {
+		return days
+	}
+	totals := DayTotals{Day: c.day}
+	totals.values[c.class], totals.values[c.class+1], totals.values[c.feeUnit] = 1, c.amount, c.fee
+	return addToDays(days, &totals)
 }
 
 // Add ignores the days.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/disk"
+	"github.com/cuvane/cuvane/internal/core/history/paymentindex"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/policy"
@@ -39,8 +40,10 @@ type Lister struct {
 	// IsLate, if set, reports whether the call has no time for further loads. A page that has made any then ends early.
 	IsLate func() bool
 
-	store      state.Store
-	snapshot   disk.Snapshot
+	store    state.Store
+	snapshot disk.Snapshot
+	// searcher is nil unless the snapshot has history segments.
+	searcher   paymentindex.Searcher
 	caller     api.Key
 	businessID string
 	now        int64
@@ -48,14 +51,17 @@ type Lister struct {
 	// walletRecords holds wallets without their policies, which a list of payments does not need.
 	walletRecords map[string]*state.Wallet
 	budget        int
-	// startLoadCount is the result of getLoadCount at the start of the page.
+	// startLoadCount is the result of getLoadCount at the start of the page, or after its latest prefetch. hasWaited says
+	// that a search or a load has preceded that.
 	startLoadCount int
+	hasWaited      bool
 }
 
 // NewLister takes ownership of snapshot, whose metadata is meta. now is the cluster's Unix time in milliseconds.
 func NewLister(snapshot disk.Snapshot, e state.Environment, meta record.Metadata, caller api.Key, businessID string, now int64) *Lister {
+	searcher, _ := snapshot.(paymentindex.Searcher)
 	return &Lister{
-		store: state.NewStore(snapshot, e, state.NewCacheBudget(api.MaxPageSize*state.CacheUnitSize)), snapshot: snapshot,
+		store: state.NewStore(snapshot, e, state.NewCacheBudget(api.MaxPageSize*state.CacheUnitSize)), snapshot: snapshot, searcher: searcher,
 		meta: meta, caller: caller, businessID: businessID, now: max(now, meta.Head.Time),
 	}
 }
@@ -68,7 +74,7 @@ func (r *Lister) startPage(allowed state.RoleSet, walletID string) (b *state.Bus
 	r.store.Wallets.Trim()
 	r.store.KeyBatches.Trim()
 	r.budget, r.walletRecords = PageBudget, make(map[string]*state.Wallet)
-	r.startLoadCount = r.getLoadCount()
+	r.startLoadCount, r.hasWaited = r.getLoadCount(), false
 	b, w, problem := r.store.Authorize(r.caller, allowed, r.businessID, walletID, r.now)
 	return b, w, r.store.CheckRead(problem)
 }
@@ -79,9 +85,9 @@ func (r *Lister) isPageFull(itemCount, limit int) bool {
 	return itemCount >= limit || r.budget <= 0 || r.store.Err != nil || r.getLoadCount()-r.startLoadCount >= maxLoadsPerPage || r.isPageLate()
 }
 
-func (r *Lister) isPageLate() bool {
-	return r.IsLate != nil && r.getLoadCount() > r.startLoadCount && r.IsLate()
-}
+func (r *Lister) isPageLate() bool { return r.getLoadCount() > r.startLoadCount && r.isLate() }
+
+func (r *Lister) isLate() bool { return r.IsLate != nil && r.IsLate() }
 
 func (r *Lister) getLoadCount() int {
 	if counter, hasSegments := r.snapshot.(disk.LoadCounter); hasSegments {

@@ -79,6 +79,8 @@ func (r *Lister) ListPayments(filter api.PaymentFilter, cursor string, limit int
 	case filter.RequestID != "":
 		q.findFinalByRequestID("")
 	case position == 0 && !filter.Until.IsZero() && q.endPageInSearch(probe):
+	case q.needsSearch():
+		q.searchFinal(position)
 	case w == nil && !q.selectsUnsigned() || position != 0 && position <= q.lastUnverified:
 		q.scanFinal(position)
 	case !q.followFinal(position):
@@ -281,13 +283,26 @@ func (q *paymentQuery) followFinal(start uint64) bool {
 	} else if q.wallet != nil {
 		sequence, getNext = q.wallet.LastPayment, func(links record.EventLinks) uint64 { return links.InWallet }
 	}
+	prefetcher := linkPrefetcher{paymentQuery: q, next: q.countIndexedEvents()}
 	if start == 0 && !q.filter.Until.IsZero() {
-		start = q.seekLinked()
+		isKnown := false
+		if last := q.findLastEvent(); last <= prefetcher.next {
+			start, isKnown = q.searchLinked(last)
+		}
+		if !isKnown {
+			start = q.seekLinked()
+		} else if start == 0 {
+			return true
+		}
 	}
 	if start != 0 {
 		sequence = start
 	}
 	for sequence > q.lastUnverified && !q.endPageIfFull(cursorFinal, sequence) {
+		if !prefetcher.prefetchFrom(sequence) {
+			q.page.NextCursor = formatCursor(cursorFinal, sequence)
+			break
+		}
 		event := q.readEvent(q.business, sequence)
 		if event == nil {
 			break

@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -124,11 +125,25 @@ func parseTotalsCursor(cursor string, selected paymentindex.Range) (term payment
 }
 
 // readTables returns the selected entries of tables that hold each of b's payments of the given days exactly once.
-func (r *Lister) readTables(b *state.Business, selected paymentindex.Range, firstDay, _ uint64) ([]paymentindex.Entries, error) {
-	first := r.countEventsAddedBefore(b, int64(firstDay)*record.DayLength) + 1
-	if r.store.Err != nil {
+func (r *Lister) readTables(b *state.Business, selected paymentindex.Range, firstDay, endDay uint64) ([]paymentindex.Entries, error) {
+	isNeverLate, skippedCount, last := func() bool { return false }, uint64(0), b.EventCount
+	if firstDay > 0 {
+		skippedCount, _ = r.searchEventTime(b, int64(firstDay)*record.DayLength-1, 0, isNeverLate)
+	}
+	if endDay != math.MaxUint64 {
+		last, _ = r.searchEventTime(b, findLastRecordTime(&r.store, b, int64(endDay)*record.DayLength), 0, isNeverLate)
+		last = max(last, r.store.FindLastUnverifiedEvent(b, r.meta.Version))
+	}
+	if r.store.Err != nil || skippedCount >= last {
 		return nil, r.store.Err
 	}
-	table, err := paymentindex.SummarizeEvents(r.snapshot, b.Number, selected.Lower.GetDimension(), first, b.EventCount)
-	return []paymentindex.Entries{table.Select(selected)}, err
+	if r.searcher == nil {
+		table, err := paymentindex.SummarizeEvents(r.snapshot, b.Number, selected.Lower.GetDimension(), skippedCount+1, last)
+		return []paymentindex.Entries{table.Select(selected)}, err
+	}
+	tables, err := r.searcher.SelectEntries(selected, skippedCount+1, last, r.isLate)
+	if errors.Is(err, paymentindex.ErrNotIndexed) {
+		err = api.NewProblem(api.ProblemUnavailable, "the payments of business %q on these days are still being indexed: retry, or select fewer days", b.ID)
+	}
+	return tables, err
 }

@@ -26,6 +26,9 @@ import (
 // defaultRegion is what servers without regions expect in a signature.
 const defaultRegion = "us-east-1"
 
+// maxIdleConnections spares the parallel reads of queries a handshake each.
+const maxIdleConnections = 128
+
 // A bucket is a Store on an S3-compatible server. The client makes up to three attempts at each request.
 type bucket struct {
 	client *s3.Client
@@ -79,7 +82,10 @@ func openBucket(location string) (Store, error) {
 		metadataState = imds.ClientDefaultEnableState
 	}
 	loaded, err := config.LoadDefaultConfig(context.Background(),
-		config.WithRegion(settings.region), config.WithEC2IMDSClientEnableState(metadataState), config.WithLogger(logging.Nop{}))
+		config.WithRegion(settings.region), config.WithEC2IMDSClientEnableState(metadataState), config.WithLogger(logging.Nop{}),
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+		})))
 	if err != nil {
 		return nil, fmt.Errorf("read the settings for bucket %s: %w", settings.name, err)
 	}
