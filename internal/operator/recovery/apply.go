@@ -281,7 +281,7 @@ func (p *Participant) prepareShard(store Store, shard cluster.Shard, plan *appro
 	}
 	// Another operator's copy can pass as the node's own backup.
 	isUnanchored := isCopy || store.Trust() == disk.TrustRestored
-	//guard:require I10 sim.TestCopyThatPassesAsABackupHasNoForgedPolicy
+	//guard:reject I10 sim.TestCopyThatPassesAsABackupHasNoForgedPolicy
 	if isUnanchored {
 		if err := p.verifyCopiedState(store, shard); errors.Is(err, disk.ErrNotLoaded) {
 			p.logger.Warn("quarantining a replica that cannot be verified", "shard", shard, "error", err)

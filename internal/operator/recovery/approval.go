@@ -208,9 +208,11 @@ func (p *Participant) Approve(reports []*Report, banned cluster.OperatorSet, pre
 			continue
 		}
 		source = cmp.Or(source, proposed)
-		//guard:require I3 TestSourceBehindAnotherCopyDropsThatCopy only=LastIndex
-		dropsLogs := isForked || source.LastIndex != proposed.LastIndex || source.LastTerm != proposed.LastTerm || detectFork(selectStoredLogs(logs[shard], source))
-		plan, err := planShard(source, logs[shard], previousPlans, dropsLogs, banned, reportTime)
+		//guard:reject I3 TestSourceBehindAnotherCopyDropsThatCopy only=LastIndex
+		if source.LastIndex != proposed.LastIndex || source.LastTerm != proposed.LastTerm || detectFork(selectStoredLogs(logs[shard], source)) {
+			isForked = true
+		}
+		plan, err := planShard(source, logs[shard], previousPlans, isForked, banned, reportTime)
 		if err := cmp.Or(err, p.checkSourceOpens(source, reports)); err != nil {
 			return nil, err
 		}

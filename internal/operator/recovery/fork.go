@@ -58,7 +58,7 @@ func listUnknownOperators(reference Log, logs []Log) cluster.OperatorSet {
 // planFork requires that logs have passed checkComparisons. A dishonest operator can avoid being identified, so the reports of up to
 // maxDishonestOperators that are not banned may be false.
 func planFork(source *Log, logs []Log, banned cluster.OperatorSet) (*ForkPlan, error) {
-	//guard:reject K2 sim.TestRecoveryChoosesBetweenTwoCertificates
+	//guard:reject K2 TestSourceMustNotSwitchToARejectedManifest
 	if source.HasRejectedSwitch {
 		return nil, fmt.Errorf("the log of shard %d in %s switches to a manifest that chain.json lacks: use the chain with that one, or another --source", source.Shard, source.getName())
 	}

@@ -59,7 +59,7 @@ func checkDroppedSeals(seals []logformat.DroppedSeal) error {
 func (p *Plan) addSeals(source *Log, logs []Log, previous []PreviousPlan, hasUnknownLog bool) error {
 	dropped, missed := p.Fork.selectDroppedLogs(logs), source.selectMissedPlans(previous)
 	for _, log := range dropped {
-		//guard:reject I3 TestPlanNeedsEverySealOfADroppedLog
+		//guard:reject I3 TestPlanNeedsEverySealOfADroppedLog TestSourceBehindAnotherCopyDropsThatCopy
 		if log.HasMoreForkSeals || !log.hasForkSealsBeyond(source) {
 			return fmt.Errorf("the plan of shard %d drops the log of node %s, whose report has only %d of its payments: "+
 				"run inspect again on that node, with all these reports as its arguments and the same --source", log.Shard, log.getName(), len(log.ForkSeals))

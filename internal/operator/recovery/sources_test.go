@@ -44,6 +44,16 @@ func TestShardWithoutASourceStaysDown(t *testing.T) {
 	}
 }
 
+func TestSourceMustNotSwitchToARejectedManifest(t *testing.T) {
+	p := newParticipants()
+	reports := inspectFork(t, p)
+	reports[4].Logs[0].HasRejectedSwitch, p[0].Sources.Default = true, "5.1"
+	signReport(p[4], reports[4])
+	if _, err := p[0].Approve(reports, 0); !strings.Contains(fmt.Sprint(err), "switches to a manifest that chain.json lacks") {
+		t.Errorf("Approve = %v, expected an error about the manifest", err)
+	}
+}
+
 // Its dropped side has only operator 5, which cannot have signed.
 func TestHarmlessForkFreezes(t *testing.T) {
 	p := newParticipants()

@@ -88,11 +88,11 @@ func TestInventedVotesDisplaceNoOther(t *testing.T) {
 	for index := range uint64(30_000) {
 		flood = append(flood, Vote{member{Index: 2 + index}, make([]byte, logformat.MaxRSize), api.Hash{}})
 	}
-	valid := newVote(1, 0, 1)
-	for name, invented := range map[string][]Vote{"two sums of one operator": {newVote(1, 0, 2), newVote(1, 0, 3)}, "too many votes": flood} {
+	valid, sums := newVote(1, 0, 1), []Vote{newVote(1, 0, 2), newVote(1, 0, 3), newVote(1, 0, 4), newVote(1, 0, 5), newVote(1, 0, 6)}
+	for name, invented := range map[string][]Vote{"five sums of one operator": sums, "too many votes": flood} {
 		p := newParticipants()
 		reports := inspectForkWithoutLoss(t, p)
-		reports[0].Logs[0].Votes, reports[4].Logs[0].Votes = invented, []Vote{newVote(1, 1, 1), newVote(1, 2, 1), valid}
+		reports[0].Logs[0].Votes, reports[4].Logs[0].Votes = invented, []Vote{newVote(1, 1, 1), newVote(1, 2, 1), newVote(1, 3, 1), newVote(1, 4, 1), valid}
 		plan := approveEdited(t, p, reports, 0).Plans[0]
 		if hasValid := slices.ContainsFunc(plan.Seals.Votes, func(v Vote) bool { return reflect.DeepEqual(v, valid) }); !hasValid {
 			t.Errorf("%s: the plan lacks the valid vote", name)
