@@ -1,10 +1,20 @@
 //go:build !purego
 
 // The functions are declared and documented in kernels_amd64.go. The macros of the first part take their registers V0 to V13 and
-// the instructions MOVE, XOR and AND from the part that uses them: 512 bits for four trees with VAES, or 128 bits for one with AES-NI.
+// the instructions MOVE, XOR and AND from the part that uses them: 512 or 256 bits for four or two trees with VAES, or 128 bits for
+// one with AES-NI.
 
 #include "go_asm.h"
 #include "textflag.h"
+
+// func hasVAES() bool
+TEXT ·hasVAES(SB), NOSPLIT, $0-1
+	MOVL  $7, AX
+	XORL  CX, CX
+	CPUID
+	BTL   $9, CX
+	SETCS ret+0(FP)
+	RET
 
 // STRIDE is the size of groupBlocks, and of a round key in the frame.
 #define STRIDE 64
@@ -154,8 +164,8 @@ nextLeaves:                             \
 #define V12  Z12
 #define V13  Z13
 
-// func expandLevelVAES(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
-TEXT ·expandLevelVAES(SB), 0, $704-40
+// func expandLevelVAES512(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
+TEXT ·expandLevelVAES512(SB), 0, $704-40
 	MOVQ nodes+0(FP), SI
 	MOVQ count+8(FP), CX
 	MOVQ keys+16(FP), BX
@@ -164,8 +174,63 @@ TEXT ·expandLevelVAES(SB), 0, $704-40
 	EXPAND_LEVEL
 	RET
 
-// func sumPadsVAES(nodes, keys *block, digits, sums *uint64)
-TEXT ·sumPadsVAES(SB), 0, $704-32
+// func sumPadsVAES512(nodes, keys *block, digits, sums *uint64)
+TEXT ·sumPadsVAES512(SB), 0, $704-32
+	MOVQ nodes+0(FP), SI
+	MOVQ keys+8(FP), BX
+	MOVQ digits+16(FP), DX
+	MOVQ sums+24(FP), AX
+	SUM_PADS
+	RET
+
+#undef MOVE
+#undef XOR
+#undef AND
+#undef V0
+#undef V1
+#undef V2
+#undef V3
+#undef V4
+#undef V5
+#undef V6
+#undef V7
+#undef V8
+#undef V9
+#undef V10
+#undef V11
+#undef V12
+#undef V13
+
+#define MOVE VMOVDQU
+#define XOR  VPXOR
+#define AND  VPAND
+#define V0   Y0
+#define V1   Y1
+#define V2   Y2
+#define V3   Y3
+#define V4   Y4
+#define V5   Y5
+#define V6   Y6
+#define V7   Y7
+#define V8   Y8
+#define V9   Y9
+#define V10  Y10
+#define V11  Y11
+#define V12  Y12
+#define V13  Y13
+
+// func expandLevelVAES256(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
+TEXT ·expandLevelVAES256(SB), 0, $704-40
+	MOVQ nodes+0(FP), SI
+	MOVQ count+8(FP), CX
+	MOVQ keys+16(FP), BX
+	MOVQ swapMasks+24(FP), DX
+	MOVQ upperSums+32(FP), AX
+	EXPAND_LEVEL
+	RET
+
+// func sumPadsVAES256(nodes, keys *block, digits, sums *uint64)
+TEXT ·sumPadsVAES256(SB), 0, $704-32
 	MOVQ nodes+0(FP), SI
 	MOVQ keys+8(FP), BX
 	MOVQ digits+16(FP), DX

@@ -15,11 +15,17 @@ func listBackends() (backends []backend) {
 	if simd.Active == simd.IFMA && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VAES && cpu.X86.HasAES {
 		backends = append(backends, kernelBackend{})
 	}
+	if cpu.X86.HasAVX2 && cpu.X86.HasAES && hasVAES() {
+		backends = append(backends, vaes256Backend{})
+	}
 	if cpu.X86.HasAVX && cpu.X86.HasAES {
 		backends = append(backends, aesniBackend{})
 	}
 	return append(backends, portableBackend{})
 }
+
+// hasVAES requires AVX2. Package cpu reports VAES only together with AVX-512.
+func hasVAES() bool
 
 // The kernels are in kernels_amd64.s and aes_amd64.s. None has a branch or an address that depends on its data.
 
@@ -58,12 +64,12 @@ func (kernelBackend) expandRows(pads *rowPads, key block, rows *[otCount]block) 
 }
 
 func (kernelBackend) expandLevel(nodes *groupNodes, count int, keys *groupBlocks, swapMasks *groupWords) (upperSums groupBlocks) {
-	expandLevelVAES(&nodes[0][0], count, &keys[0], &swapMasks[0][0], &upperSums[0])
+	expandLevelVAES512(&nodes[0][0], count, &keys[0], &swapMasks[0][0], &upperSums[0])
 	return upperSums
 }
 
 func (kernelBackend) sumPads(nodes *groupNodes, keys *groupBlocks, digits *groupWords) (sums padSums) {
-	sumPadsVAES(&nodes[0][0], &keys[0], &digits[0][0], &sums.plain.low[0][0])
+	sumPadsVAES512(&nodes[0][0], &keys[0], &digits[0][0], &sums.plain.low[0][0])
 	return sums
 }
 
@@ -84,6 +90,23 @@ func (aesniBackend) expandLevel(nodes *groupNodes, count int, keys *groupBlocks,
 func (aesniBackend) sumPads(nodes *groupNodes, keys *groupBlocks, digits *groupWords) (sums padSums) {
 	for tree := range groupSize {
 		sumPadsAESNI(&nodes[0][tree], &keys[tree], &digits[tree][0], &sums.plain.low[tree][0])
+	}
+	return sums
+}
+
+// vaes256Backend computes two trees at once, for processors with VAES and without AVX-512.
+type vaes256Backend struct{ aesniBackend }
+
+func (vaes256Backend) expandLevel(nodes *groupNodes, count int, keys *groupBlocks, swapMasks *groupWords) (upperSums groupBlocks) {
+	for tree := 0; tree < groupSize; tree += 2 {
+		expandLevelVAES256(&nodes[0][tree], count, &keys[tree], &swapMasks[tree][0], &upperSums[tree])
+	}
+	return upperSums
+}
+
+func (vaes256Backend) sumPads(nodes *groupNodes, keys *groupBlocks, digits *groupWords) (sums padSums) {
+	for tree := 0; tree < groupSize; tree += 2 {
+		sumPadsVAES256(&nodes[0][tree], &keys[tree], &digits[tree][0], &sums.plain.low[tree][0])
 	}
 	return sums
 }
@@ -110,16 +133,22 @@ func repeatWord(word uint64) (words groupWords) {
 	return words
 }
 
-// The next kernels are the methods of backend, for a whole group with VAES, and for the one tree that their pointers select with AES-NI.
+// The next kernels are the methods of backend, for as many trees as their registers hold, from the one that their pointers select.
 
 //go:noescape
-func expandLevelVAES(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
+func expandLevelVAES512(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
+
+//go:noescape
+func expandLevelVAES256(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
 
 //go:noescape
 func expandLevelAESNI(nodes *block, count int, keys *block, swapMasks *uint64, upperSums *block)
 
 //go:noescape
-func sumPadsVAES(nodes, keys *block, digits, sums *uint64)
+func sumPadsVAES512(nodes, keys *block, digits, sums *uint64)
+
+//go:noescape
+func sumPadsVAES256(nodes, keys *block, digits, sums *uint64)
 
 //go:noescape
 func sumPadsAESNI(nodes, keys *block, digits, sums *uint64)
