@@ -1,25 +1,44 @@
 package dkls
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
-// maxQueuedSteps bounds the unfinished steps and batches of a channel. An honest peer stays below it.
-const maxQueuedSteps = 4 * maxWindowSize
+const (
+	// maxQueuedSteps bounds the unfinished steps and batches of a channel. An honest peer stays below it.
+	maxQueuedSteps = 2*maxWindowSize + 32
+	// A job runs up to maxStepsPerJob steps. On a busy node it waits for a core ten times as long as one step takes.
+	maxStepsPerJob = 16
+	// maxRunningBatches keeps a burst of batches from taking every core. The shards' delay would then lower the admitted load.
+	maxRunningBatches = 2
+)
 
 // channelQueue runs the steps of one side of a channel one at a time, and the VOLEs of its batches at once. Both end in order.
 type channelQueue struct {
-	// The first of steps is the running one.
-	steps   []*Job
+	// The first of steps belongs to a running job.
+	steps   []*channelStep
 	batches []*queuedBatch
+	// The first startedCount of batches have a job, of which runningCount are incomplete.
+	startedCount, runningCount int
+}
+
+type channelStep struct {
+	run    func() channelOutput
+	output channelOutput
+	// storeBatch gets the result of output.multiply.
+	storeBatch func(batchOutput)
+	// isSlow marks the base OTs, which have a job of their own.
+	isSlow bool
 }
 
 type queuedBatch struct {
-	output batchOutput
-	store  func(batchOutput)
-	isDone bool
+	multiply func() batchOutput
+	output   batchOutput
+	store    func(batchOutput)
+	isDone   bool
 }
 
 func (q *channelQueue) countJobs() int { return len(q.steps) + len(q.batches) }
@@ -36,7 +55,8 @@ func (e *Engine) handleChannelPacket(from *peer, message packet) error {
 		return wrapPeerError(from.node, ErrOverloaded)
 	}
 	p := packet(append(allocateMessage(len(message))[:0], message...))
-	job := e.enqueueStep(from, queue, storeBatch, func() channelOutput {
+	step := &channelStep{storeBatch: storeBatch, isSlow: isReply || kind == kindBaseOffer || kind == kindDigitOffer}
+	step.run = func() channelOutput {
 		output := handle(p)
 		if multiply := output.multiply; multiply == nil {
 			ReleaseMessage(p)
@@ -47,51 +67,77 @@ func (e *Engine) handleChannelPacket(from *peer, message packet) error {
 			}
 		}
 		return output
-	})
-	job.IsSlow = isReply || kind == kindBaseOffer || kind == kindDigitOffer
+	}
+	e.enqueueStep(from, queue, step)
 	return nil
 }
 
-// enqueueStep schedules one step of a channel. storeBatch gets the result of its VOLEs, if it has any.
-func (e *Engine) enqueueStep(p *peer, queue *channelQueue, storeBatch func(batchOutput), step func() channelOutput) *Job {
-	var output channelOutput
-	job := &Job{Owner: p.node.Operator(), run: func() { output = step() }}
-	job.complete = func() {
-		if !e.acceptResult(p, output.err) {
-			return
-		}
-		if queue.steps = slices.Delete(queue.steps, 0, 1); len(queue.steps) > 0 {
-			e.output.Jobs = append(e.output.Jobs, queue.steps[0])
-		}
-		for _, reply := range output.packets {
-			e.sendPacket(p.node, reply)
-		}
-		if output.multiply != nil {
-			e.startBatch(p, queue, output.multiply, storeBatch)
-		}
+func (e *Engine) enqueueStep(p *peer, queue *channelQueue, step *channelStep) {
+	if queue.steps = append(queue.steps, step); len(queue.steps) == 1 {
+		e.startSteps(p, queue)
 	}
-	if queue.steps = append(queue.steps, job); len(queue.steps) == 1 {
-		e.output.Jobs = append(e.output.Jobs, job)
-	}
-	return job
 }
 
-// startBatch stores a batch only after the earlier ones, so nothing that follows a failed check has an effect.
-func (e *Engine) startBatch(p *peer, queue *channelQueue, multiply func() batchOutput, storeBatch func(batchOutput)) {
-	batch := &queuedBatch{store: storeBatch}
-	queue.batches = append(queue.batches, batch)
-	e.output.Jobs = append(e.output.Jobs, &Job{Owner: p.node.Operator(), run: func() { batch.output = multiply() }, complete: func() {
-		batch.isDone = e.acceptResult(p, batch.output.err)
-		for e.peers[p.node] == p && len(queue.batches) > 0 {
-			oldest := queue.batches[0]
-			//guard:reject S10 TestBatchAfterAFailedCheckHasNoEffect
-			if !oldest.isDone {
-				return
-			}
-			queue.batches = slices.Delete(queue.batches, 0, 1)
-			oldest.store(oldest.output)
+func (e *Engine) startSteps(p *peer, queue *channelQueue) {
+	steps := slices.Clone(queue.steps[:min(len(queue.steps), maxStepsPerJob)])
+	if index := slices.IndexFunc(steps, func(step *channelStep) bool { return step.isSlow }); index >= 0 {
+		steps = steps[:max(index, 1)]
+	}
+	job := &Job{Owner: p.node.Operator(), IsSlow: steps[0].isSlow}
+	job.run = func() {
+		for _, step := range steps {
+			step.output = step.run()
 		}
-	}})
+	}
+	job.complete = func() { e.completeChannelSteps(p, queue, steps) }
+	e.output.Jobs = append(e.output.Jobs, job)
+}
+
+func (e *Engine) completeChannelSteps(p *peer, queue *channelQueue, steps []*channelStep) {
+	var err error
+	for _, step := range steps {
+		err = cmp.Or(err, step.output.err)
+	}
+	if !e.acceptResult(p, err) {
+		return
+	}
+	if queue.steps = slices.Delete(queue.steps, 0, len(steps)); len(queue.steps) > 0 {
+		e.startSteps(p, queue)
+	}
+	for _, step := range steps {
+		for _, reply := range step.output.packets {
+			e.sendPacket(p.node, reply)
+		}
+		if step.output.multiply != nil {
+			queue.batches = append(queue.batches, &queuedBatch{multiply: step.output.multiply, store: step.storeBatch})
+		}
+	}
+	e.startBatches(p, queue)
+}
+
+func (e *Engine) startBatches(p *peer, queue *channelQueue) {
+	for queue.startedCount < len(queue.batches) && queue.runningCount < maxRunningBatches {
+		batch := queue.batches[queue.startedCount]
+		queue.startedCount, queue.runningCount = queue.startedCount+1, queue.runningCount+1
+		e.output.Jobs = append(e.output.Jobs, &Job{
+			Owner: p.node.Operator(), run: func() { batch.output = batch.multiply() }, complete: func() { e.completeBatch(p, queue, batch) },
+		})
+	}
+}
+
+// completeBatch stores a batch only after the earlier ones, so nothing that follows a failed check has an effect.
+func (e *Engine) completeBatch(p *peer, queue *channelQueue, batch *queuedBatch) {
+	if !e.acceptResult(p, batch.output.err) {
+		return
+	}
+	batch.isDone, queue.runningCount = true, queue.runningCount-1
+	e.startBatches(p, queue)
+	//guard:require S10 TestBatchAfterAFailedCheckHasNoEffect only=isDone
+	for len(queue.batches) > 0 && queue.batches[0].isDone {
+		oldest := queue.batches[0]
+		queue.batches, queue.startedCount = slices.Delete(queue.batches, 0, 1), queue.startedCount-1
+		oldest.store(oldest.output)
+	}
 }
 
 // acceptResult reports whether p is still connected. A failed check bans the peer even if its connection has closed in the meantime.
@@ -127,16 +173,16 @@ func (e *Engine) storeBobBatch(p *peer, pool *pool, output batchOutput) {
 		output.reply = nil
 		pool.unacknowledged = append(pool.unacknowledged, output)
 	default:
-		e.storeBobCorrelations(p, output.bobCorrelations)
+		e.storeBobCorrelations(p, output.bobCorrelations, 1)
 	}
 }
 
-func (e *Engine) storeBobCorrelations(p *peer, correlations []bobCorrelation) {
+func (e *Engine) storeBobCorrelations(p *peer, correlations []bobCorrelation, roundTripCount int) {
 	for _, correlation := range correlations {
 		e.supplier.StoreAsBob(p.node, &supply.BobCorrelation{ID: supply.ID(correlation.id), B: correlation.b, D: correlation.d})
 	}
 	clear(correlations)
-	p.pool.completeRequest(e.tickCount, p.minRoundTrip)
+	p.pool.completeRequest(e.tickCount, p.minRoundTrip, roundTripCount)
 	p.restartCount = 0
 	e.serveWaitingSessions(p)
 }

@@ -47,6 +47,6 @@ func (e *Engine) handleAcknowledgement(from *peer, message packet) {
 		correlations := pool.unacknowledged[0].bobCorrelations
 		//guard:effect S4 TestRepeatedGadgetYieldsNothing
 		pool.unacknowledged = slices.Delete(pool.unacknowledged, 0, 1)
-		e.storeBobCorrelations(from, correlations)
+		e.storeBobCorrelations(from, correlations, 2)
 	}
 }

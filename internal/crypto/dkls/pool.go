@@ -12,15 +12,17 @@ import (
 
 // Bounds for each connection.
 const (
-	// maxPoolSize is the largest number of correlations that Bob keeps ready even while he is busy. It starts at one
-	// batch and grows by one with each usesPerGrowth correlations from OT, so an idle connection costs little, and
-	// growth adds little to a sudden load.
+	// Bob keeps a reserve of correlations even while he is busy. It starts at one batch and grows by one with each usesPerGrowth
+	// correlations from OT, so an idle connection costs little, and growth adds little to a sudden load. While package supply can
+	// run, it stops at maxPoolSize.
 	maxPoolSize   = 256
 	usesPerGrowth = 8
-	// Without package supply, a channel may have baseWindowSize batches outstanding, which is 6 MB, or as many as it delivers in two round
-	// trips and processingTime. So the window grows until the link or a CPU is the limit. maxWindowSize is 26 MB, or 1 Gbit/s at 200 ms.
-	baseWindowSize, maxWindowSize = 8, 32
-	processingTime                = 3 * TickInterval
+	// Without package supply, a channel may have baseWindowSize batches outstanding, which is 6 MB, or as many as it delivers in
+	// windowRoundTripCount round trips and processingTime. The window grows only while a batch takes less than that, so both are twice
+	// what the digit VOLE needs on a busy node. maxWindowSize is 38 MB, which a link's send queue can hold.
+	baseWindowSize, maxWindowSize = 8, 48
+	windowRoundTripCount          = 4
+	processingTime                = 7 * TickInterval
 	// While package supply can run, a channel keeps only as many batches outstanding as it delivers in
 	// windowDuration. More would queue ahead of the supply, whose runs need two round trips through those queues.
 	windowDuration = 400 * time.Millisecond
@@ -62,8 +64,7 @@ type pool struct {
 	requests []batchRequest
 	// unacknowledged holds those of the digit VOLE whose gadget is sent.
 	unacknowledged []batchOutput
-	// rate is the number of correlations a second that the channel has delivered while it had requests, or zero
-	// before its first batch. Few requests understate it by the round trip.
+	// rate is the most correlations a second that the channel has lately delivered, or zero before its first batch.
 	rate  float64
 	pacer refillPacer
 }
@@ -74,15 +75,18 @@ type batchRequest struct {
 	outstandingCount int
 }
 
-// completeRequest removes the oldest request, and measures the rate at which it was served.
-func (p *pool) completeRequest(tick uint64, roundTrip time.Duration) {
+// completeRequest removes the oldest request, and measures the rate at which it was served. Its VOLE has needed roundTripCount round trips.
+func (p *pool) completeRequest(tick uint64, roundTrip time.Duration, roundTripCount int) {
 	request := p.requests[0]
 	p.requests = slices.Delete(p.requests, 0, 1)
 	duration := time.Duration(max(1, tick-request.tick)) * TickInterval
 	rate := float64(request.outstandingCount*batchSize) / duration.Seconds()
 	if p.receivedCount > 0 { // The first batch has waited for the base OTs.
+		if duration < computeWindowTime(roundTrip) { // Without a queue, a low rate only shows a low demand.
+			rate = max(rate, p.rate)
+		}
 		rate = p.rate + rateWeight*(rate-p.rate)
-		p.pacer.recordBatch(tick, duration-roundTrip)
+		p.pacer.recordBatch(tick, duration-time.Duration(roundTripCount)*roundTrip)
 	}
 	p.rate, p.receivedCount, p.progressTick = rate, p.receivedCount+batchSize, tick
 }
@@ -92,8 +96,22 @@ func (p *pool) countBatchesIn(duration time.Duration) int {
 	return int(p.rate*duration.Seconds()) / batchSize
 }
 
+func computeWindowTime(roundTrip time.Duration) time.Duration {
+	return windowRoundTripCount*roundTrip + processingTime
+}
+
 func (p *peer) computeWindowSize() int {
-	return min(max(p.pool.countBatchesIn(2*p.minRoundTrip+processingTime), baseWindowSize), maxWindowSize)
+	return min(max(p.pool.countBatchesIn(computeWindowTime(p.minRoundTrip)), baseWindowSize), maxWindowSize)
+}
+
+// computeReserve returns the number of correlations that Bob keeps ready. Without package supply it covers a whole window, so a session
+// waits only if OT is at its limit. Otherwise the wait would lower the admitted load, from which the rate of OT is measured.
+func (p *peer) computeReserve() int {
+	limit := maxPoolSize
+	if !p.supplier.HasContributors(p.node) {
+		limit = max(limit, p.computeWindowSize()*batchSize)
+	}
+	return min(batchSize+max(0, p.pool.receivedCount-batchSize)/usesPerGrowth, limit)
 }
 
 func (e *Engine) newPeer(node party.NodeID) *peer {
@@ -117,7 +135,7 @@ func (e *Engine) restartPool(p *peer) {
 
 // refillPool requests the correlations that the waiting sessions and the next ones need.
 func (e *Engine) refillPool(p *peer) {
-	targetCount := min(batchSize+max(0, p.pool.receivedCount-batchSize)/usesPerGrowth, maxPoolSize) + p.countWaitingMembers()
+	targetCount := p.computeReserve() + p.countWaitingMembers()
 	switch {
 	case e.supplier.CountUnusableCorrelations(p.node) >= targetCount: // The peer may never send its inventory.
 	case !e.supplier.HasContributors(p.node): // windowDuration can be too short to fill the link, so OT alone ignores it.
@@ -135,7 +153,7 @@ func (e *Engine) requestBatches(p *peer, targetCount, windowSize int) {
 			pool.progressTick = e.tickCount
 		}
 		pool.requests = append(pool.requests, batchRequest{tick: e.tickCount, outstandingCount: len(pool.requests) + 1})
-		e.enqueueStep(p, &p.bobQueue, nil, pool.channel.requestBatch)
+		e.enqueueStep(p, &p.bobQueue, &channelStep{run: pool.channel.requestBatch})
 	}
 }
 

@@ -152,12 +152,12 @@ func (e *Engine) GetCorrelationPoolStatus() CorrelationPoolStatus {
 		waitingCount := p.countWaitingMembers()
 		result.Peers = append(result.Peers, PeerPool{Node: p.node, Cover: status.Cover, OTRate: p.pool.rate, MinRoundTrip: p.minRoundTrip})
 		correlationPool := &result.Peers[len(result.Peers)-1]
-		hasOnlyPool := !e.supplier.HasBatch(p.node) && status.CorrelationCount < maxPoolSize+batchSize
+		hasOnlyReserve := status.CorrelationCount < p.computeReserve()+batchSize || !e.supplier.HasBatch(p.node) && status.CorrelationCount < maxPoolSize+batchSize
 		if status.PeakRate == 0 && waitingCount == 0 {
-			correlationPool.IsExhausted = hasOnlyPool && !e.supplier.HasContributors(p.node) // The first burst must be limited too.
+			correlationPool.IsExhausted = hasOnlyReserve && !e.supplier.HasContributors(p.node) // The first burst must be limited too.
 			continue
 		}
-		isNearlyEmpty := correlationPool.Cover <= exhaustionMargin || hasOnlyPool
+		isNearlyEmpty := correlationPool.Cover <= exhaustionMargin || hasOnlyReserve
 		// A long queue shows a supply that runs, but more slowly than the demand.
 		correlationPool.IsExhausted = isNearlyEmpty && (status.IsStalled || waitingCount > supply.BatchSize)
 		correlationPool.IsStalled, result.Cover = status.IsStalled, min(result.Cover, correlationPool.Cover)
