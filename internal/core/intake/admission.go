@@ -1,12 +1,18 @@
 package intake
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxWaitingCount bounds each class, and the calls that await verification.
 	maxWaitingCount = 1 << 17
 	// answerTimeout is the time within which an admitted call should have its result.
 	answerTimeout = 1600 * time.Millisecond
+	// limitedAnswerTimeout replaces it while OT limits the rate. That begins with a restart, whose backlog is older than the
+	// node can see, because clients have repeated their calls.
+	limitedAnswerTimeout = 1100 * time.Millisecond
 	// standingDelay is how long a call may wait in a lasting overload. A longer wait serves no more calls.
 	standingDelay = 100 * time.Millisecond
 	// An overload outlasts a shed call by overloadTimeout, because shedding itself ends a backlog.
@@ -47,7 +53,11 @@ func (c *class) estimateCapacity() float64 {
 
 // getMaxWait returns the wait after which a call would probably not finish in time.
 func (c *class) getMaxWait() time.Duration {
-	return max(answerTimeout-c.window.latency, 2*standingDelay)
+	timeout := answerTimeout
+	if c.limit.estimate != math.MaxInt {
+		timeout = limitedAnswerTimeout
+	}
+	return max(timeout-c.window.latency, 2*standingDelay)
 }
 
 // shouldShed reports whether a call would wait for too long, at margin times the estimated rates. A burst may fill getMaxWait.

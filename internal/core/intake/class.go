@@ -70,6 +70,14 @@ func (c *class) recordCompletion(s *submission, now time.Duration) {
 	c.lastCompletionAt = now
 }
 
+// updateMinLatency takes half the age of the oldest running payment while OT limits the rate. No input delay shows OT's queue, and
+// after a restart the first completions are retries of final payments, which would suggest a hundred times the capacity.
+func (c *class) updateMinLatency(limit int, now time.Duration) {
+	if c.window.minLatency = 0; limit != math.MaxInt && len(c.started) > 0 && c.started[0].holdsWindow {
+		c.window.minLatency = (now - c.started[0].startedAt) / 2
+	}
+}
+
 // trackAge lets s become overdue, unless it has started.
 func (c *class) trackAge(s *submission) {
 	if s.isWaiting && c.chain != 0 && s.isKnown {

@@ -243,7 +243,9 @@ func (in *Intake) Tick(delays Delays) {
 		c := &in.classes[i]
 		if c.chain != 0 {
 			waitingCount, _ := c.queue.GetCosts()
-			c.limit.update(in.config.GetPaymentLimit(c.chain), delays, &c.window, waitingCount > 0)
+			estimate := in.config.GetPaymentLimit(c.chain)
+			c.updateMinLatency(estimate, now)
+			c.limit.update(estimate, delays, &c.window, waitingCount > 0)
 			c.window.resize(delays.Queue)
 			hasBacklog = hasBacklog || waitingCount > 0
 		}

@@ -33,3 +33,32 @@ func TestAccuratePaymentLimitDoesNotRise(t *testing.T) {
 		t.Errorf("status is %+v, expected at most %d running payments and a probe for each shard", m.GetStatus(), m.baseLimit)
 	}
 }
+
+// A new leader gets the backlog of an outage while OT has a long queue. Only retries of final payments complete at first.
+func TestBacklogIsShedAlthoughRetriesCompleteAtOnce(t *testing.T) {
+	m := newModel(26_000, 1200*time.Millisecond)
+	m.baseLimit = 150
+	m.send(20, modelStep, func() Command {
+		command := m.drawBasePayment()
+		command.Request.RequestID = storedRequestID
+		return command
+	})
+	m.runFor(2 * modelTick)
+	backlog := m.send(2000, 100*time.Millisecond, m.drawBasePayment)
+	m.runFor(800 * time.Millisecond)
+	if shedCount := backlog.shedCount + backlog.lateShedCount; shedCount < 1000 {
+		t.Errorf("after 0.8 s the backlog has %v, expected at least 1,000 shed", backlog)
+	}
+}
+
+// The model's CPU stands for OT, which signs 1,000 payments a second.
+func TestBurstLeavesTimeToSpareWhileOTLimitsTheRate(t *testing.T) {
+	m := newModel(2500, localDelay)
+	m.baseLimit = 300
+	m.send(2*500, 2*time.Second, m.drawBasePayment)
+	m.runFor(2 * time.Second)
+	burst := m.send(3000, 100*time.Millisecond, m.drawBasePayment)
+	if m.runFor(3 * time.Second); len(burst.latencies) < 800 || burst.timeoutCount > 0 || burst.getPercentile(100) > 1400*time.Millisecond {
+		t.Errorf("the burst has %v, expected at least 800 completed, all within 1.4 s", burst)
+	}
+}

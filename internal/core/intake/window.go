@@ -31,6 +31,8 @@ type window struct {
 	targetLatency time.Duration
 	// latency is the recent mean. It changes only gradually, so that neither a stall nor a burst of retries decides what is shed.
 	latency time.Duration
+	// minLatency is a lower bound for the latency, in case the completions are not typical of the running payments.
+	minLatency time.Duration
 	// rate is the moving average of the completions in a second.
 	rate float64
 	// queueDelay is the moving average of Delays.Queue.
@@ -50,7 +52,7 @@ func (w *window) recordCompletion(latency time.Duration) {
 
 // getTickLatency returns the mean latency since the last update. There must be a completion.
 func (w *window) getTickLatency() time.Duration {
-	return max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval)
+	return max(w.latencySum/time.Duration(w.completionCount), maxBlockInterval, w.minLatency)
 }
 
 // resize precedes endTick. A window that is never resized keeps its initial size.
@@ -87,6 +89,9 @@ func (w *window) endTick() {
 		w.rate, w.emptyTickCount = w.rate+(float64(w.completionCount)*ticksPerSecond-w.rate*tickCount)/rateTickCount, 0
 		w.latency = min(max(w.getTickLatency(), w.latency/2), w.latency+replica.TickInterval)
 		w.latencySum, w.completionCount = 0, 0
+	}
+	if w.latency > 0 {
+		w.latency = max(w.latency, w.minLatency)
 	}
 }
 
