@@ -180,6 +180,7 @@ func (p *planner) planRequest(name requestName, request requestLines) ([]api.Los
 func checkUnambiguous(given, earlier []api.LostPayment) error {
 	for _, line := range given {
 		matches := slices.DeleteFunc(slices.Clone(earlier), func(other api.LostPayment) bool { return !haveSameID(&line, &other) })
+		//guard:reject I4 ledger.TestLineThatCouldReplaceSeveralTransactionsIsRejected
 		if len(matches) > 1 {
 			return fmt.Errorf("request ID %q has several listed transactions without transaction_id: give the bytes of the one that this line replaces", line.RequestID)
 		}

@@ -135,19 +135,6 @@ func TestRandomLinesCountEachPayloadOnce(t *testing.T) {
 	}
 }
 
-func TestLineThatCouldReplaceSeveralTransactionsIsRejected(t *testing.T) {
-	f, line := newFixture(t), newLostPayment("order", 0)
-	line.TransactionID = nil
-	f.recoverWithSeals()
-	f.expect(f.reconcile(newLineWithBytes("first", nil, 100)), "ok")
-	f.expect(f.reconcile(line), "ok")
-	f.expectBudget(0, 0)
-	f.expect(f.reconcile(newLineWithBytes("first", nil, 100), newLineWithBytes("second", nil, 30)), "ok")
-	line.Amount = 1
-	f.expect(f.reconcile(line), "invalid_request")
-	f.expectBudget(130, 0)
-}
-
 // The plan lacks the second seal, and the admins have only its file.
 func TestLineOfOneSealLeavesAnotherSealCounted(t *testing.T) {
 	f := newFixture(t)
@@ -189,4 +176,19 @@ func TestSealWithTheBytesOfALineLeavesABoundedUnreconciledAmount(t *testing.T) {
 	f.reconcileAndUnfreeze(newLineWithBytes("second", nil, 150))
 	f.recoverWithSeals(first, second)
 	expectEqual(t, "the unreconciled amount", f.store.LoadBusiness("acme").Fields.GetUint(record.TagDoubtfulAmount) <= 100, true)
+}
+
+func TestLineThatCouldReplaceSeveralTransactionsIsRejected(t *testing.T) {
+	for _, version := range []logformat.EntryVersion{logformat.EntryVersion5, 0} {
+		f, line := newFixtureOfVersion(t, version), newLostPayment("order", 0)
+		line.TransactionID = nil
+		f.recoverWithSeals()
+		f.expect(f.reconcile(newLineWithBytes("first", nil, 100)), "ok")
+		f.expect(f.reconcile(line), "ok")
+		f.expectBudget(0, 0)
+		f.expect(f.reconcile(newLineWithBytes("first", nil, 100), newLineWithBytes("second", nil, 30)), "ok")
+		line.Amount = 1
+		f.expect(f.reconcile(line), "invalid_request")
+		f.expectBudget(130, 0)
+	}
 }

@@ -336,3 +336,24 @@ func TestLostPaymentOfAKeyThatWasAddedAgainCountsForNoSuccessor(t *testing.T) {
 	f.limitAgent(admin2, 100, 100)
 	f.expect(f.pay(admin2, "successor", 0, 100), "signing")
 }
+
+func TestListEndsARecoveredVoteThatItWaives(t *testing.T) {
+	f := newFixture(t)
+	f.recoverWithVotes(f.pinPayment("voted", 10))
+	f.expect(f.sendPlan(reconcile.Options{CountsOnlyListed: true}), "ok")
+	f.expectUnknownOutcome(f.getPayment("voted"))
+	f.expectBudget(10, 0)
+}
+
+func TestOpenPaymentCountsInEachGroupThatItMayHave(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		f := newGroupFixture(t, api.GroupLimits{})
+		if f.pinPayment("open", 100); isMoved {
+			f.expect(f.moveWallet("w", "b"), "ok")
+		}
+		f.recoverShard(logformat.Recovery{})
+		f.expect(f.sendPlan(reconcile.Options{HasKnownGroups: isMoved}), "ok")
+		f.expectGroupBudget("a", 100, 100, 0)
+		f.expectGroupBudget("b", 100, 100, 0)
+	}
+}

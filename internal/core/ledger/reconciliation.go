@@ -138,7 +138,7 @@ func (l *Ledger) reconcileBusiness(b *state.Business, change *api.Change) {
 	if list.HasMore {
 		return
 	}
-	//guard:effect I3 TestRecoveredVoteOpensOnlyIfItsSignatureIsListed
+	//guard:effect I3 TestListEndsARecoveredVoteThatItWaives
 	l.endUnlistedSeals(b)
 	switch {
 	case l.hasRule(rule.Offsets):

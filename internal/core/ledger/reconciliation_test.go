@@ -153,6 +153,9 @@ func TestListWithAMissingWalletIsRejected(t *testing.T) {
 	f.recoverShard(logformat.Recovery{})
 	detail := f.expect(f.reconcile(newLostPayment("other", 1), listed), "invalid_request").Problem.Detail
 	expectEqual(t, "the wallet is named in "+detail, strings.Contains(detail, `has no wallet "W"`), true)
+	list := f.newReconciliation(newLostPayment("order", 100))
+	list.Payments[0].Wallet = "W"
+	f.expect(f.postList(list), "invalid_request")
 	f.expect(f.unfreezeBusiness(), reconciliationRequired)
 	f.createWallets(newWalletPolicy(), "W")
 	f.reconcileAndUnfreeze(listed)

@@ -51,7 +51,7 @@ func (l *Ledger) clearUnreconciled(b *state.Business) {
 func describeOpenPayment(p *Payment) *api.LostPayment {
 	r := &p.Record
 	line := &api.LostPayment{Wallet: r.Wallet, RequestID: r.RequestID, Payee: r.Intent.Payee, Agent: r.Agent, Amount: r.Intent.Amount, Fee: p.Fee, IsDropped: true}
-	//guard:require I4 TestDoubtfulPaymentCountsInTheGroupOfItsReservation
+	//guard:require I4 TestOpenPaymentCountsInEachGroupThatItMayHave
 	if r.GetGroup() != p.Wallet.Policy.Group {
 		line.Groups = slices.DeleteFunc([]string{r.GetGroup(), p.Wallet.Policy.Group}, func(name string) bool { return name == "" })
 	}
