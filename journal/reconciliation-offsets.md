@@ -48,3 +48,21 @@ The command trusts one node for the history. A dishonest one can make it omit an
 - The first version cleared the need for another list only when a list was applied. A list whose lines had not changed had the same ID, counted as a repeat, and left the business frozen for good. It also let a vote from before an edit complete after it. `wallet_edit_count` fixes both.
 - A correction sent all lines of its freeze again. It now sends those that changed.
 - An EIP-1559 transaction names no sender. The wallet's signature does, and without it the line must state the address. Two lost wallets can still be swapped, if all their lines are.
+
+## Measurements
+
+`cuvane business reconcile` against `cuvane dev`, with Solana transactions and one admin. The runs alternate, on a busy machine.
+
+| Lines | Version 5 | Offsets |
+| --- | --- | --- |
+| 10 | 0.08, 0.05 s | 0.08, 0.06 s |
+| 100,000 | 43.2, 42.5 s; 318 MB | 47.0, 42.3 s; 475 MB |
+| 1, after those | 0.41, 0.45 s | 7.8, 7.8 s |
+
+The nodes pace a business's costly changes, by up to 0.5 s for each of the 50 parts. The last row is the cost of this design: the command reads every earlier list, and those since the recovery twice.
+
+| Lines of Go, without tests | Before | After |
+| --- | --- | --- |
+| The ledger's recovery and reconciliation, in use | 2,170 | 1,899 |
+| The same, only for replay | 75 | 910 |
+| The command | 405 | 1,195 |
