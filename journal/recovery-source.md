@@ -36,7 +36,8 @@ A quarantined source is installed together with the recovery's entries. With two
 
 - Businesses reconcile after a harmless fork too, and payments that waited for approval then count until they do.
 - Operators can choose an abandoned log. The plan then freezes and consumes the other log's request IDs, but loses its wallets and changes.
-- `apply` reads each log again, and `inspect` reads every quarantined copy.
+- `apply` reads each log again and verifies a live source too. For 30 s of 3,000 requests a second in 32 shards, written by the previous release and so without a certificate, the source's `apply` took 4.2 to 4.4 s instead of 0.11 to 0.14 s. `inspect` took 0.61 to 0.63 s instead of 0.53 to 0.58 s (three alternating runs, six cores, tmpfs). It also reads every quarantined copy.
+- The code shrank by 180 of 4,458 lines, with the verification from certificates included. The estimate was 650: the table of copies, `--source` and the overlays replaced most of what was deleted.
 - A node that has moved its log's base past a damaged entry, and has no state, is no longer merged with its quarantined copy. The copy is the source, and the later entries count as reported requests.
 
 ## Related fixes
