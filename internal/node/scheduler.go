@@ -159,6 +159,7 @@ func (s *scheduler) start(tick func()) {
 		time.Sleep(computeDelayToMultiple(shard.TickInterval)) // The ticks' messages then share the writes of a block.
 		for ticks := time.Tick(shard.TickInterval); ; {
 			tick()
+			s.scheduleFlush() // Sleeping shards would leave the tick's messages queued.
 			select {
 			case <-ticks:
 			case <-s.stopped:

@@ -61,12 +61,15 @@ const (
 	kindVoteReport
 	kindCertificateRequest
 	kindCertificateSignature
+	kindNodeHeartbeat
 )
 
 func newMessage(kind messageKind) Message {
 	switch kind {
 	case kindNodeStatus:
 		return new(NodeStatus)
+	case kindNodeHeartbeat:
+		return new(NodeHeartbeat)
 	case kindNonceRequest:
 		return new(NonceRequest)
 	case kindCommitments:

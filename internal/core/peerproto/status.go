@@ -105,6 +105,9 @@ type ShardStatus struct {
 	IsDamaged bool
 	// IsMissingHistory says that the sender's store may lack history segments of the replica.
 	IsMissingHistory bool
+	// IsIdle says that the replica has had no work for seconds. A leader's says so of all replicas, and that each NodeHeartbeat of
+	// the sender replaces its own heartbeats.
+	IsIdle bool
 	// AbsentSegments is the sender's history.Status.AbsentDigest.
 	AbsentSegments uint64
 	// Accused holds the operators that, as leaders, have let work become overdue: see package watchdog.
@@ -150,7 +153,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 		}
 		data = append(codec.AppendBool(codec.AppendBool(data, shard.IsCaughtUp), shard.IsReplaced), shard.VoterNumbers[:]...)
 		data = binary.AppendUvarint(codec.AppendBool(append(data, byte(shard.Accused)), shard.IsDamaged), shard.AbsentSegments)
-		data = codec.AppendBool(data, shard.IsMissingHistory)
+		data = codec.AppendBool(codec.AppendBool(data, shard.IsMissingHistory), shard.IsIdle)
 	}
 	return data
 }
@@ -210,9 +213,16 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 		shard.IsCaughtUp, shard.IsReplaced = decoder.ReadBool(), decoder.ReadBool()
 		decoder.ReadFixed(shard.VoterNumbers[:])
 		shard.Accused, shard.IsDamaged = cluster.OperatorSet(decoder.ReadUint8()), decoder.ReadBool()
-		shard.AbsentSegments, shard.IsMissingHistory = decoder.ReadUvarint(), decoder.ReadBool()
+		shard.AbsentSegments, shard.IsMissingHistory, shard.IsIdle = decoder.ReadUvarint(), decoder.ReadBool(), decoder.ReadBool()
 	}
 }
+
+// NodeHeartbeat is the one heartbeat of all the sender's idle replicas.
+type NodeHeartbeat struct{}
+
+func (*NodeHeartbeat) getKind() messageKind        { return kindNodeHeartbeat }
+func (*NodeHeartbeat) appendTo(data []byte) []byte { return data }
+func (*NodeHeartbeat) readFrom(*codec.Decoder)     {}
 
 func appendNodes(data []byte, nodes []cluster.NodeID) []byte {
 	data = binary.AppendUvarint(data, uint64(len(nodes)))

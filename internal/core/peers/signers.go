@@ -28,6 +28,9 @@ func (s *SignerSet) AllowsRound(leader cluster.Operator, signers cluster.Operato
 // FindSigners returns the operators that can sign in some round that leader coordinates. It is empty if there is no
 // such round. No report of two operators can remove the other three from it, if one of those leads.
 func (s *SignerSet) FindSigners(leader cluster.Operator) (signers cluster.OperatorSet) {
+	if s.bans == [cluster.OperatorCount]cluster.OperatorSet{} && s.Available.Len() >= cluster.Threshold {
+		return s.Available
+	}
 	for round := range cluster.AllOperators {
 		if round&^s.Available == 0 && round.IsQuorum() && s.AllowsRound(leader, round) {
 			signers |= round

@@ -3,6 +3,7 @@ package peers
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,8 @@ type Peer struct {
 	// RoundTrip follows the minimum of recent samples.
 	RoundTrip    time.Duration
 	IsResponsive bool
+	// SilentTicks is the number of calls to Table.Tick since the peer's latest status or heartbeat.
+	SilentTicks int
 
 	receivedAt, meanRoundTrip, meanLateness time.Duration
 	// latestRoundTrips holds the last two samples.
@@ -69,7 +72,7 @@ func NewTable(self cluster.NodeID, shardCount int, clock Clock, network Network)
 }
 
 func findPeer(peers []Peer, id cluster.NodeID) (index int, found bool) {
-	return slices.BinarySearchFunc(peers, id, func(peer Peer, id cluster.NodeID) int { return cmp.Compare(peer.ID, id) })
+	return sort.Find(len(peers), func(i int) int { return cmp.Compare(id, peers[i].ID) }) // This copies no Peer.
 }
 
 // HandleConnect adds a peer, which stays unresponsive until its first status arrives.
@@ -110,7 +113,7 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *peerproto.NodeStatus) {
 		return
 	}
 	peer := &t.peers[index]
-	t.silentTicks[id.Operator()-1] = 0
+	t.silentTicks[id.Operator()-1], peer.SilentTicks = 0, 0
 	now := t.clock.GetMonotonicTime()
 	peer.recordStatusGap(now - cmp.Or(peer.receivedAt, now))
 	if status.Echo > 0 && now-status.Echo > maxClockSampleAge && peer.receivedAt != 0 {
@@ -119,6 +122,15 @@ func (t *Table) HandleStatus(id cluster.NodeID, status *peerproto.NodeStatus) {
 	peer.Status, peer.receivedAt = status, now
 	if status.Echo > 0 && status.Echo <= peer.receivedAt && id != t.self {
 		peer.recordRoundTrip(peer.receivedAt - status.Echo)
+	}
+}
+
+// HandleHeartbeat records a peerproto.NodeHeartbeat.
+func (t *Table) HandleHeartbeat(id cluster.NodeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if index, found := findPeer(t.peers, id); found {
+		t.peers[index].SilentTicks = 0
 	}
 }
 
@@ -151,6 +163,9 @@ func (t *Table) Tick() {
 	for i := range t.silentTicks {
 		t.silentTicks[i]++
 	}
+	for i := range t.peers {
+		t.peers[i].SilentTicks++
+	}
 	t.mutex.Unlock()
 	t.Refresh()
 }
@@ -168,13 +183,27 @@ func (t *Table) Refresh() {
 	}
 	view.clock = t.GetView().clock.update(now, t.self.Operator(), view.Peers)
 	view.PeakRoundTrip = computePeakRoundTrip(view.Peers, t.self.Operator())
-	view.shards = summarizeShards(view.Peers, t.shardCount)
-	view.collectSigners()
 	view.slowLinks = t.findSlowLinks(now, view)
-	view.collectSlowLinks()
 	view.IsIsolated = view.isIsolated(t.self)
-	view.collectPoolLevels(t.self)
+	if previous := t.GetView(); view.hasShardReportsOf(previous) {
+		view.shards, view.IsCorrelationPoolExhausted = previous.shards, previous.IsCorrelationPoolExhausted
+	} else {
+		view.shards = summarizeShards(view.Peers, t.shardCount)
+		view.collectSigners()
+		view.collectSlowLinks()
+		view.collectPoolLevels(t.self)
+	}
 	t.view.Store(view)
+}
+
+// hasShardReportsOf reports whether all that a ShardView depends on is equal in v and other.
+func (v *View) hasShardReportsOf(other *View) bool {
+	return other.shards != nil && slices.EqualFunc(v.Peers, other.Peers, func(a, b Peer) bool {
+		x, y := a.Status, b.Status
+		return a.ID == b.ID && a.IsResponsive == b.IsResponsive && v.HasCorrectClock(&a) == other.HasCorrectClock(&b) && (x == y ||
+			x.Health == y.Health && x.Banned == y.Banned && slices.Equal(x.SlowLinks, y.SlowLinks) && slices.Equal(x.Responsive, y.Responsive) &&
+				slices.Equal(x.LowCorrelationPools, y.LowCorrelationPools) && slices.Equal(x.Shards, y.Shards))
+	})
 }
 
 // GetView returns the view of the latest Refresh.

@@ -89,6 +89,8 @@ type ShardView struct {
 	Deposed cluster.OperatorSet
 	// BehindSlowLinks holds the operators whose voters three others name in peerproto.NodeStatus.SlowLinks.
 	BehindSlowLinks cluster.OperatorSet
+	// HasWork says that a follower is not idle, or that the replicas differ in their terms, leaders or applied indexes.
+	HasWork bool
 	// HasVoters says that the leader has reported the remaining fields itself.
 	HasVoters                  bool
 	Voters                     [cluster.OperatorCount]cluster.NodeID
@@ -157,6 +159,9 @@ func (v *View) ListReplicaNodes(shard cluster.Shard) []cluster.NodeID {
 // such replica or is not responsive.
 func (v *View) FindShardStatus(node cluster.NodeID, shard cluster.Shard) *peerproto.ShardStatus {
 	if peer := v.GetPeer(node); peer != nil && peer.IsResponsive {
+		if statuses := peer.Status.Shards; int(shard) < len(statuses) && statuses[shard].Shard == shard { // The node holds all shards.
+			return &statuses[shard]
+		}
 		compare := func(status peerproto.ShardStatus, shard cluster.Shard) int { return cmp.Compare(status.Shard, shard) }
 		if i, found := slices.BinarySearchFunc(peer.Status.Shards, shard, compare); found {
 			return &peer.Status.Shards[i]
@@ -218,6 +223,9 @@ func summarizeShards(peers []Peer, shardCount int) []ShardView {
 }
 
 func (s *ShardView) add(from cluster.NodeID, status *peerproto.ShardStatus) {
+	isFirst := s.MinApplied == math.MaxUint64
+	s.HasWork = s.HasWork || !status.IsIdle && status.Leader != from ||
+		!isFirst && (status.Applied != s.MinApplied || status.Term != s.term || status.Leader != s.Leader)
 	s.MinApplied = min(s.MinApplied, status.Applied)
 	for accused := range (status.Accused & cluster.AllOperators).Without(from.Operator()).All() {
 		accusers := &s.accusers[accused-1]

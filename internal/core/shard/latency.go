@@ -87,9 +87,12 @@ func (s *Set) updateLatency(now time.Duration) {
 	}
 	measured.IsBehind = slices.ContainsFunc(s.shards, func(shard *Shard) bool {
 		// A shard without a quorum is stale at every node, which is no fault of this one.
-		reported, own := view.GetShard(shard.id), s.assessReplica(shard, now)
-		return reported.Load > 0 && slices.Contains(reported.Voters[:], s.config.Self) &&
-			own.getCondition() == conditionStale && own.Applied < reported.GetIndexAppliedBy(cluster.Threshold)
+		reported := view.GetShard(shard.id)
+		if reported.Load == 0 || !slices.Contains(reported.Voters[:], s.config.Self) {
+			return false
+		}
+		own := s.assessReplica(shard, now)
+		return own.getCondition() == conditionStale && own.Applied < reported.GetIndexAppliedBy(cluster.Threshold)
 	})
 	if meter.latency = measured.Latency; !hasQuorum {
 		meter.latency = 0

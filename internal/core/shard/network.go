@@ -34,6 +34,8 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message peerpr
 			// A node that has banned its own signer says nothing about the operator's other nodes.
 			s.config.Bans.AddAll(message.Banned.Without(own), message.BanEpoch)
 		}
+	case *peerproto.NodeHeartbeat:
+		s.Peers.HandleHeartbeat(link.Peer)
 	case *peerproto.NonceRequest:
 		s.signer.HandleNonceRequest(link, message)
 	case *peerproto.ECDSAMessage:

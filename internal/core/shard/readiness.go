@@ -48,13 +48,17 @@ func (f *freshness) update(now time.Duration, applied, required uint64) {
 
 func (f *freshness) isStale(now time.Duration) bool { return now >= time.Duration(f.expiresAt.Load()) }
 
-func (s *Set) updateFreshness(now time.Duration) {
+// tickShards also updates what the peers' statuses say about each shard. It reports whether it has updated any.
+func (s *Set) tickShards(now time.Duration) (hasUpdated bool) {
 	view := s.Peers.GetView()
 	// A replica is known to be current once in two commits, and a commit can take three times the mean latency.
 	allowance := max(0, 6*view.ComputeQuorumLatency()-maxStaleness)
 	for _, shard := range s.shards {
+		if isSleeping := shard.tick(view, s.tickCount); isSleeping && s.tickCount%statusTicks != 0 {
+			continue
+		}
 		status := shard.GetStatus()
-		shard.freshness.allowance = allowance
+		shard.freshness.allowance, hasUpdated = allowance, true
 		shard.service.update(now, view, s.config.Self, shard.id, &status)
 		// Only the replica's own leader is believed, or else any peer could make all nodes unready.
 		if reported := view.FindShardStatus(status.Leader, shard.id); reported != nil {
@@ -62,6 +66,7 @@ func (s *Set) updateFreshness(now time.Duration) {
 			shard.freshness.update(now, status.Applied, max(reported.Applied, status.LastIndex))
 		}
 	}
+	return hasUpdated
 }
 
 func (s *Set) hasCorrectClock() bool {

@@ -96,6 +96,7 @@ type Set struct {
 	// isStatusStale asks the next tick to send this node's status early.
 	isStatusStale atomic.Bool
 	// Only Tick uses these.
+	tickCount        uint64
 	nextStatus       time.Duration
 	routes           routes
 	assessor         *placement.Assessor
@@ -183,10 +184,10 @@ func (s *Set) Tick() {
 	s.History.Tick(now)
 	s.tickCorrelationPool()
 	s.throttle.tick()
-	s.updateFreshness(now)
-	s.reviewPlacement(now)
-	for _, shard := range s.shards {
-		shard.tick()
+	s.tickCount++
+	s.sendNodeHeartbeats(s.Peers.GetView())
+	if s.tickShards(now) {
+		s.reviewPlacement(now)
 	}
 }
 
@@ -202,6 +203,7 @@ func (s *Set) broadcastStatus() {
 	for _, id := range s.ListLostShards() {
 		own.LostShards = append(own.LostShards, cluster.Shard(id))
 	}
+	own.Shards = make([]peerproto.ShardStatus, 0, len(s.shards))
 	for _, shard := range s.shards {
 		status := shard.GetStatus()
 		if !status.IsHosted || status.IsRemoved {
@@ -210,7 +212,7 @@ func (s *Set) broadcastStatus() {
 		reported := peerproto.ShardStatus{
 			Shard: shard.id, Term: status.Term, Leader: status.Leader, IsCaughtUp: status.IsTrusted(), Accused: status.Accused,
 			IsReplaced: status.IsReplaced, IsDamaged: status.IsDamaged, Load: status.Load, Applied: status.Applied, BaseIndex: status.BaseIndex, WalletCount: status.WalletCount,
-			IsMissingHistory: !status.History.IsComplete(), AbsentSegments: uint64(status.History.AbsentDigest),
+			IsMissingHistory: !status.History.IsComplete(), AbsentSegments: uint64(status.History.AbsentDigest), IsIdle: shard.isIdle(s.Peers.GetView()),
 		}
 		for i, voter := range status.Voters {
 			reported.VoterNumbers[i] = voter.Number()

@@ -83,8 +83,9 @@ type inbox struct {
 	messages    []envelope
 	submissions []*coordinator.SubmittedRequest
 	calls       []func()
-	hasTick     bool
-	usage       [cluster.OperatorCount]inboxUsage
+	// followsSleep says that ticks were skipped before that of hasTick.
+	hasTick, followsSleep bool
+	usage                 [cluster.OperatorCount]inboxUsage
 }
 
 // inboxUsage measures one operator's messages in an inbox. payloadBytes is their sum of peerproto.MeasurePayload.
@@ -141,7 +142,8 @@ type Shard struct {
 	scheduledAt time.Duration
 	// hasInput says that the next Run has something to do.
 	hasInput bool
-	status   Status
+	sleepState
+	status Status
 
 	// Only Run uses these. member is nil while the node holds no replica.
 	taken  inbox
@@ -152,8 +154,14 @@ type Shard struct {
 	repairState
 }
 
-// unlockAndSchedule ends a change to the inbox.
+// unlockAndSchedule ends a change to the inbox, and wakes the shard.
 func (s *Shard) unlockAndSchedule() {
+	s.quietTicks = 0
+	s.unlockAndScheduleQuietly()
+}
+
+// unlockAndScheduleQuietly is unlockAndSchedule for an input that an idle shard has too.
+func (s *Shard) unlockAndScheduleQuietly() {
 	wasScheduled := s.isScheduled
 	s.isScheduled, s.hasInput = true, true
 	if !wasScheduled {
@@ -167,8 +175,11 @@ func (s *Shard) unlockAndSchedule() {
 
 func (s *Shard) deliver(link peers.Link, message peerproto.Message) {
 	s.mutex.Lock()
-	s.inbox.addMessage(link, message)
-	s.unlockAndSchedule()
+	if s.inbox.addMessage(link, message); isPeriodic(message) {
+		s.unlockAndScheduleQuietly()
+	} else {
+		s.unlockAndSchedule()
+	}
 }
 
 // deliverDisconnect queues the end of link behind its messages, and never drops it. Calls run before the messages of
@@ -176,12 +187,6 @@ func (s *Shard) deliver(link peers.Link, message peerproto.Message) {
 func (s *Shard) deliverDisconnect(link peers.Link) {
 	s.mutex.Lock()
 	s.inbox.messages = append(s.inbox.messages, envelope{link: link})
-	s.unlockAndSchedule()
-}
-
-func (s *Shard) tick() {
-	s.mutex.Lock()
-	s.inbox.hasTick = true
 	s.unlockAndSchedule()
 }
 
@@ -292,6 +297,7 @@ func (s *Shard) Run() error {
 
 	now := s.set.config.Clock.GetMonotonicTime()
 	s.busyTime += now - startedAt
+	hasWork := hasMore || s.member == nil || s.isDamaged || s.member.hasWork()
 
 	s.mutex.Lock()
 	delay := now - s.scheduledAt
@@ -301,9 +307,12 @@ func (s *Shard) Run() error {
 	if status.IsCaughtUp && !s.status.IsCaughtUp { // A joining node replays the whole log unless it has heard of three such replicas.
 		s.set.isStatusStale.Store(true)
 	}
+	if hasWork || status.Status != s.status.Status || status.History != s.status.History {
+		s.quietTicks = 0
+	}
 	s.status, s.isScheduled = status, false
 	if hasMore || s.hasInput {
-		s.unlockAndSchedule()
+		s.unlockAndScheduleQuietly()
 	} else {
 		s.mutex.Unlock()
 	}
@@ -314,6 +323,7 @@ func (s *Shard) process(now time.Duration, input *inbox) (hasMore bool, err erro
 	defer s.recoverDefect(&err)
 	if s.member != nil {
 		s.member.setTime(now)
+		s.member.countNodeHeartbeats(input)
 	}
 	input.runCalls()
 	if err := s.advanceLifecycle(now); err != nil {

@@ -101,6 +101,11 @@ func (w *Watchdog) GetAccused() cluster.OperatorSet {
 	return w.getRecentlyDeposed()
 }
 
+// IsIdle reports whether no work is owed, and no accusation has yet to expire.
+func (w *Watchdog) IsIdle() bool {
+	return w.getRecentlyDeposed() == 0 && !slices.ContainsFunc(w.obligations[:], func(tracked obligation) bool { return tracked.age > 0 })
+}
+
 func (w *Watchdog) hasOverdueWork() bool {
 	return slices.ContainsFunc(w.obligations[:], func(tracked obligation) bool { return tracked.isOverdue })
 }

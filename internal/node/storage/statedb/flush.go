@@ -30,13 +30,13 @@ func (s *State) startFlusher() {
 	checkedSize := s.engine.committedSize.Load()
 	go func() {
 		var unflushedSize uint64
-		periodicFlushes, checks := time.NewTimer(drawFlushDelay()), time.Tick(flushCheckInterval)
+		periodicFlushes := time.NewTimer(drawFlushDelay())
 		for {
 			select {
 			case <-s.lifetime.Done():
 				return
 			case <-periodicFlushes.C:
-			case <-checks:
+			case <-time.After(time.Until(time.Now().Truncate(flushCheckInterval).Add(flushCheckInterval))): // All shards share one wake-up.
 				addedSize := s.engine.committedSize.Load() - checkedSize
 				checkedSize += addedSize
 				if unflushedSize += addedSize; unflushedSize < s.engine.config.Sizes.Table/minBurstDivisor || addedSize >= unflushedSize/100 {
