@@ -1,0 +1,44 @@
+# One node's volumes and services. ReadWriteOncePod keeps a second pod from running on the same data.
+---
+# An SSD that honors fsync.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: cuvane-data}
+spec:
+  accessModes: [ReadWriteOncePod]
+  resources: {requests: {storage: 500Gi}}
+---
+# Never snapshot, clone or restore this volume: the anchor reveals that another one was restored.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: cuvane-anchor}
+spec:
+  accessModes: [ReadWriteOncePod]
+  resources: {requests: {storage: 1Gi}}
+---
+# The node writes its bans, its recoveries' approvals and the manifest chain beside the key file, so a Secret cannot hold it.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: cuvane-keys}
+spec:
+  accessModes: [ReadWriteOncePod]
+  resources: {requests: {storage: 1Gi}}
+---
+# Both load balancers must forward TCP unchanged.
+apiVersion: v1
+kind: Service
+metadata: {name: cuvane-api}
+spec:
+  type: LoadBalancer
+  selector: {app.kubernetes.io/name: cuvane, app.kubernetes.io/component: node}
+  ports: [{name: api, port: 7400}]
+---
+# A node needs its peers to become ready, and so does the ceremony in the maintenance pod.
+apiVersion: v1
+kind: Service
+metadata: {name: cuvane-peer}
+spec:
+  type: LoadBalancer
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: cuvane}
+  ports: [{name: peer, port: 7401}]
