@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The seal](seal.md)
 - [One log for budget and policy](one-log.md)
 - [Sharding by business](sharding.md)
+- [Idle shards](idle-shards.md)
 - [Signature scheme](signature-scheme.md)
 - [FROST with one binding factor](frost-variants.md)
 - [Signing in blocks](signing-in-blocks.md)

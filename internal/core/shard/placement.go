@@ -78,7 +78,7 @@ func (s *Set) ListLostShards() (shards []int) {
 // isLost reports whether a recovery has found no log of a shard, and no node has shown one since. Nothing may wait for it.
 func (s *Set) isLost(id cluster.Shard) bool {
 	view := s.Peers.GetView()
-	if s.shards[id].GetStatus().IsHosted || view.GetShard(id).Voters != [cluster.OperatorCount]cluster.NodeID{} {
+	if view.GetShard(id).Voters != [cluster.OperatorCount]cluster.NodeID{} || s.shards[id].GetStatus().IsHosted {
 		return false
 	}
 	// A node that was added or rebuilt after the recovery has no approval. Two operators cannot exempt a shard that is only down.

@@ -54,6 +54,9 @@ func (s *State) newPebbleOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = int64(config.Sizes.Table)
 	options.Experimental.LevelMultiplier = 4
+	// The default scheduler wakes ten times a second in each database, only to notice that more compactions are allowed.
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Each level inherits the options of the one above. Get never reads the filters of the last one.
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, FilterPolicy: tableFilter}
 	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
