@@ -16,3 +16,6 @@ func (r *Replica) HandleNodeHeartbeat(ageTicks int) {
 		r.idleTicks, r.leaderlessTicks = ageTicks, ageTicks
 	}
 }
+
+// SkipTicks takes the number of ticks that an idle replica has not got. They end the effect of MarkUnstable, and no timeout.
+func (r *Replica) SkipTicks(count int) { r.unstableTicks = max(0, r.unstableTicks-count) }

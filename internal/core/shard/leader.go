@@ -31,6 +31,8 @@ type leaderState struct {
 	nextLoad time.Duration
 	// heardAt is coordinator.Config.HeardAt. A follower keeps it too, so that as a new leader it knows which voters have failed.
 	heardAt [cluster.OperatorCount]time.Duration
+	// awakeAt is the end of wakingDuration.
+	awakeAt time.Duration
 	// nextCheckpoint is the earliest time to propose another checkpoint.
 	nextCheckpoint time.Duration
 	// confirmedTerm is the latest term in which the leader's own status has said that it leads.

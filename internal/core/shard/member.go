@@ -183,6 +183,7 @@ func (m *member) setTime(now time.Duration) {
 // and send what that produced.
 func (m *member) run(input *inbox) (hasMore bool, err error) {
 	if input.hasTick {
+		m.replica.SkipTicks(input.skippedTicks)
 		m.tick()
 	}
 	if hasMore, err = m.advance(); err != nil {

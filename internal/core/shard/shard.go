@@ -83,9 +83,10 @@ type inbox struct {
 	messages    []envelope
 	submissions []*coordinator.SubmittedRequest
 	calls       []func()
-	// followsSleep says that ticks were skipped before that of hasTick.
-	hasTick, followsSleep bool
-	usage                 [cluster.OperatorCount]inboxUsage
+	hasTick     bool
+	// skippedTicks is the number of ticks through which the shard has slept before that one.
+	skippedTicks int
+	usage        [cluster.OperatorCount]inboxUsage
 }
 
 // inboxUsage measures one operator's messages in an inbox. payloadBytes is their sum of peerproto.MeasurePayload.

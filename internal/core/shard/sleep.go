@@ -22,6 +22,9 @@ const (
 	sleepTicks = 25
 	// maxSilentTicks allows a heartbeat to be one tick late.
 	maxSilentTicks = replica.HeartbeatTicks + 1
+	// wakingDuration is the time after a sleep in which the voters may not have answered a heartbeat yet. Without their nodes'
+	// heartbeats, the coordinator would take a slow link for a failure, and close its rounds.
+	wakingDuration = 300 * time.Millisecond
 	statusTicks    = uint64(peers.StatusInterval / TickInterval)
 )
 
@@ -29,8 +32,8 @@ const (
 type sleepState struct {
 	// quietTicks counts the node's ticks since the replica last had work.
 	quietTicks int
-	// hasSkippedTick is set from a skipped tick until the next that is delivered.
-	hasSkippedTick bool
+	// skippedTicks counts from the latest tick that was delivered.
+	skippedTicks int
 }
 
 // isPeriodic reports whether replicas send message even while they have no work.
@@ -69,23 +72,23 @@ func (s *Shard) findIdleLeader(view *peers.View, status *Status) *peers.Peer {
 	return nil
 }
 
-// canSleep needs s.mutex. A leader that hears no quorum needs its ticks to step down.
+// canSleep needs s.mutex. A voter that has just turned silent keeps the shard awake, so that all timeouts notice its failure as
+// early as in an active shard. So does the lack of a quorum, for which a leader steps down.
 func (s *Shard) canSleep(view *peers.View) bool {
-	if s.quietTicks < idleTicks || s.offeredCall.Load() != nil {
+	if s.quietTicks < idleTicks || s.offeredCall.Load() != nil || s.findIdleLeader(view, &s.status) == nil {
 		return false
 	}
-	leader := s.findIdleLeader(view, &s.status)
-	if leader == nil || leader.ID != s.set.config.Self {
-		//guard:require I7 sim.TestSleepingShardFailsOverAsFastAsAnActiveOne only=SilentTicks
-		return leader != nil && leader.SilentTicks <= maxSilentTicks
-	}
-	heardCount := 1
+	heardCount := 0
 	for _, voter := range s.status.Voters {
-		if peer := view.GetPeer(voter); voter != leader.ID && peer != nil && peer.SilentTicks <= maxSilentTicks {
+		switch peer := view.GetPeer(voter); {
+		case peer == nil || peer.SilentTicks > idleTicks:
+		//guard:reject I7 sim.TestSleepingShardFailsOverAsFastAsAnActiveOne
+		case peer.SilentTicks > maxSilentTicks:
+			return false
+		default:
 			heardCount++
 		}
 	}
-	//guard:require I7 sim.TestIsolatedSleepingLeaderStepsDown
 	return heardCount >= cluster.Threshold
 }
 
@@ -94,11 +97,11 @@ func (s *Shard) tick(view *peers.View, tickCount uint64) (isSkipped bool) {
 	s.mutex.Lock()
 	s.quietTicks++
 	if s.canSleep(view) && (tickCount+statusTicks*uint64(s.id))%sleepTicks != 0 {
-		s.hasSkippedTick = true
+		s.skippedTicks++
 		s.mutex.Unlock()
 		return true
 	}
-	s.inbox.hasTick, s.inbox.followsSleep, s.hasSkippedTick = true, s.inbox.followsSleep || s.hasSkippedTick, false
+	s.inbox.hasTick, s.inbox.skippedTicks, s.skippedTicks = true, s.inbox.skippedTicks+s.skippedTicks, 0
 	s.unlockAndScheduleQuietly()
 	return false
 }
@@ -106,16 +109,15 @@ func (s *Shard) tick(view *peers.View, tickCount uint64) (isSkipped bool) {
 // countNodeHeartbeats lets the nodes' heartbeats count as the replicas' own while the leader says that the shard is idle.
 func (m *member) countNodeHeartbeats(input *inbox) {
 	view := m.set.Peers.GetView()
-	leader := m.shard.findIdleLeader(view, &m.status)
-	if leader == nil {
-		return
+	if leader := m.shard.findIdleLeader(view, &m.status); leader != nil {
+		m.awakeAt = m.now + wakingDuration
+		if input.hasTick && (input.skippedTicks > 0 || leader.SilentTicks <= maxSilentTicks) {
+			//guard:effect I7 sim.TestSleepingShardFailsOverAsFastAsAnActiveOne
+			m.replica.HandleNodeHeartbeat(min(max(leader.SilentTicks-1, 0), maxSilentTicks))
+		}
 	}
-	if input.hasTick && (input.followsSleep || leader.SilentTicks <= maxSilentTicks) {
-		//guard:effect I7 sim.TestSleepingShardFailsOverAsFastAsAnActiveOne
-		m.replica.HandleNodeHeartbeat(min(max(leader.SilentTicks-1, 0), maxSilentTicks))
-	}
-	for slot, voter := range m.status.Voters {
-		if peer := view.GetPeer(voter); peer != nil {
+	for slot := 0; slot < len(m.heardAt) && m.now < m.awakeAt; slot++ {
+		if peer := view.GetPeer(m.status.Voters[slot]); peer != nil {
 			//guard:effect I7 sim.TestIdleShardSleepsAndWakes
 			m.heardAt[slot] = max(m.heardAt[slot], m.now-time.Duration(peer.SilentTicks)*TickInterval)
 		}
