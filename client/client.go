@@ -19,7 +19,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
@@ -60,6 +62,8 @@ type Config struct {
 	RootCAs *x509.CertPool
 	// Key signs requests. It may be nil if each caller uses [Client.WithKey].
 	Key PrivateKey
+	// Signer replaces Key, as in [Client.WithSigner].
+	Signer crypto.Signer `json:"-"`
 	// HedgeDelay is how long a node that holds a call may be silent before the call also goes to another; 400 ms by default.
 	HedgeDelay time.Duration
 	// Timeout bounds one call with all its retries; 30 s by default. A long poll adds its wait.
@@ -109,6 +113,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if config.HedgeDelay < 0 || config.Timeout < 0 {
 		return nil, fmt.Errorf("config.HedgeDelay %v and config.Timeout %v must not be negative", config.HedgeDelay, config.Timeout)
 	}
+	if config.Key != nil && config.Signer != nil {
+		return nil, errors.New("config.Key and config.Signer are both set, expected one")
+	}
 	c, err := newClient(config)
 	if err != nil {
 		return nil, err
@@ -140,6 +147,9 @@ func newClient(config Config) (*Client, error) {
 	}
 	c.background, c.stopBackground = context.WithCancel(context.Background())
 	c.refreshedAt.Store(new(time.Now()))
+	if config.Signer != nil {
+		return c.WithSigner(config.Signer)
+	}
 	return c.WithKey(config.Key), nil
 }
 
@@ -148,13 +158,41 @@ func (c *Client) WithKey(key PrivateKey) *Client {
 	if len(key) != ed25519.PrivateKeySize {
 		return &Client{session: c.session}
 	}
-	publicKey := key.Public()
-	signCall := func(request *call, now time.Time) (credentials, error) {
+	return c.withSigningFunction(key.Public(), func(text []byte) ([64]byte, error) {
+		return eddsa.SignBatch(ed25519.PrivateKey(key), [][]byte{text})[0], nil
+	})
+}
+
+// WithSigner is WithKey for an Ed25519 key that is held elsewhere, as in an HSM or a KMS. signer gets each whole message, from
+// concurrent calls, and must bound its own time. If it fails before a call's first attempt, the call has no effect.
+func (c *Client) WithSigner(signer crypto.Signer) (*Client, error) {
+	publicKey, isEd25519 := signer.Public().(ed25519.PublicKey)
+	if !isEd25519 || len(publicKey) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("the signer's public key is a %T, expected an ed25519.PublicKey of %d bytes", signer.Public(), ed25519.PublicKeySize)
+	}
+	return c.withSigningFunction(api.Key(publicKey), func(text []byte) ([64]byte, error) {
+		signature, err := signer.Sign(rand.Reader, text, crypto.Hash(0))
+		if err == nil && !ed25519.Verify(publicKey, text, signature) {
+			err = fmt.Errorf("its %d bytes are not an Ed25519 signature by key %s", len(signature), api.Key(publicKey))
+		}
+		if err != nil {
+			// The cause is only text, or else a KMS's timeout would look like the cluster's.
+			return [64]byte{}, fmt.Errorf("%w: %s", ErrSigner, err.Error())
+		}
+		return [64]byte(signature), nil
+	}), nil
+}
+
+// ErrSigner matches the error of a call whose [Config.Signer] has failed.
+var ErrSigner = errors.New("the signer failed")
+
+func (c *Client) withSigningFunction(publicKey api.Key, sign func(text []byte) ([64]byte, error)) *Client {
+	signCall := func(request *call, now time.Time) (_ credentials, err error) {
 		// No two accepted clocks differ by more than twice api.MaxClockSkew, whatever a node says.
 		timestamp := max(now.UnixMilli(), min(request.latestTimestamp, now.Add(2*api.MaxClockSkew).UnixMilli())+1)
 		signed := credentials{key: publicKey, timestamp: timestamp, bodyHash: sha256.Sum256(request.body)}
-		signed.signature = eddsa.SignBatch(ed25519.PrivateKey(key), [][]byte{c.buildSigningText(request, &signed)})[0]
-		return signed, nil
+		signed.signature, err = sign(c.buildSigningText(request, &signed))
+		return signed, err
 	}
 	return &Client{session: c.session, publicKey: publicKey, signCall: signCall}
 }

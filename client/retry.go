@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,8 @@ type execution struct {
 	hasUnprovenVerdict bool
 	rejection          *api.Problem
 	lastErr            error
+	// signerErr is that of a signature after the first.
+	signerErr error
 }
 
 // attempt is one copy of a call at one node.
@@ -59,13 +62,20 @@ func (c *Client) execute(ctx context.Context, request *call, accept func(*respon
 	if request.isMutation && (err == nil || errors.Is(err, ErrOutcomeUnknown)) {
 		c.mayHaveChangedState.Store(true)
 	}
+	if err != nil && e.signerErr != nil {
+		return fmt.Errorf("%w; before a retry, %w", err, e.signerErr)
+	}
 	return err
 }
 
-func (e *execution) refreshSignature(now time.Time) (err error) {
-	if !e.request.isPublic && e.request.needsSignature(e.signedAt, now) {
-		e.signedAt, e.signatureCount = now, e.signatureCount+1
-		e.credentials, err = e.client.signCall(e.request, now)
+// refreshSignature keeps the previous signature after an error.
+func (e *execution) refreshSignature(now time.Time) error {
+	if e.request.isPublic || !e.request.needsSignature(e.signedAt, now) {
+		return nil
+	}
+	signed, err := e.client.signCall(e.request, now)
+	if e.signedAt = now; err == nil {
+		e.credentials, e.signatureCount = signed, e.signatureCount+1
 	}
 	return err
 }
@@ -83,7 +93,7 @@ func (e *execution) Send(ticket retry.Ticket) {
 	if !ticket.IsFirst && e.request.retry != nil {
 		e.request, e.signedAt = e.request.retry, time.Time{}
 	}
-	_ = e.refreshSignature(now) // Only a passkey's assertion can fail, and execute has obtained that.
+	e.signerErr = cmp.Or(e.refreshSignature(now), e.signerErr)
 	target := c.router.getNode(ticket.Node)
 	if !e.request.isPublic {
 		target.calledAt.Store(now.Unix())

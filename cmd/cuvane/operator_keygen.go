@@ -13,6 +13,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/secretinput"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
@@ -50,7 +51,7 @@ func newOperatorKeygenCommand() *cobra.Command {
 }
 
 func generateOperatorKeys(output io.Writer, options operatorKeygenOptions) error {
-	passphrase, err := keyfile.ReadPassphrase(options.passphraseFile, options.passphraseCommand)
+	passphrase, err := secretinput.ReadPassphrase(options.passphraseFile, options.passphraseCommand)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"os"
@@ -166,14 +167,14 @@ func (s *session) connectWithSelectedKey(command *cobra.Command) error {
 }
 
 func (s *session) connectWithKey(command *cobra.Command, keyReference string) error {
-	key, err := s.store.LoadKey(keyReference)
+	key, err := s.store.OpenSigner(s.profile, keyReference)
 	if err != nil {
 		return err
 	}
-	return s.connectWithPrivateKey(command, key)
+	return s.connectWithSigner(command, key)
 }
 
-func (s *session) connectWithPrivateKey(command *cobra.Command, key client.PrivateKey) (err error) {
+func (s *session) connectWithSigner(command *cobra.Command, key crypto.Signer) (err error) {
 	timeout, _ := command.Flags().GetDuration("timeout")
 	if timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)

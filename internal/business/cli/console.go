@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -67,7 +68,7 @@ Without --tls-cert it serves plain HTTP, for http://localhost or for a reverse p
 			return err
 		}
 		// Looking up a passkey takes a signature, but no role.
-		if isConnected, err := s.retryConnection(func() error { return s.connectWithPrivateKey(command, client.GenerateKey()) }); !isConnected {
+		if isConnected, err := s.retryConnection(func() error { return s.connectWithSigner(command, ed25519.PrivateKey(client.GenerateKey())) }); !isConnected {
 			return err
 		}
 		defer s.client.Close()

@@ -166,7 +166,7 @@ func TestEditsOfAForgedPolicyHaveNoEffect(t *testing.T) {
 // rejectInConsole returns the console's answer to the approver's rejection of payment "order".
 func rejectInConsole(t *testing.T) string {
 	store := must(profile.OpenStore())
-	approver := must(must(store.Load("dev")).Connect(t.Context(), must(store.LoadKey("approver")), 0, nil))
+	approver := must(must(store.Load("dev")).Connect(t.Context(), must(store.OpenSigner(new(profile.Profile), "approver")), 0, nil))
 	defer approver.Close()
 	server := must(console.Listen(t.Context(), console.Config{Client: approver, Business: "acme"}))
 	go func() { _ = server.Serve(t.Context()) }()

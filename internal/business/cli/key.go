@@ -16,6 +16,7 @@ type keyDescription struct {
 }
 
 func newKeyCommand() *cobra.Command {
+	var isEncrypted bool
 	generate := defineLocal(&cobra.Command{
 		Use:   "generate NAME...",
 		Short: "Generate keys",
@@ -24,7 +25,11 @@ func newKeyCommand() *cobra.Command {
 A NAME with a slash or the suffix .pem is a path. Any other is stored beside the profiles.`,
 		Example: "  cuvane key generate admin agent\n  cuvane key generate ./agent.pem",
 		Args:    cobra.MinimumNArgs(1),
-	}, func(s *session, names []string) error { return s.printKeys(names, s.store.GenerateKey) })
+	}, func(s *session, names []string) error { return s.writeKeys(names, isEncrypted, s.store.GenerateKey) })
+	generate.Flags().BoolVar(&isEncrypted, "encrypt", false, "encrypt them with a passphrase, from the terminal or $"+profile.PassphraseFileVariable)
+	encrypt := defineLocal(&cobra.Command{
+		Use: "encrypt NAME...", Short: "Encrypt keys with a passphrase", Args: cobra.MinimumNArgs(1), ValidArgsFunction: completeStored((*profile.Store).ListKeys),
+	}, func(s *session, names []string) error { return s.writeKeys(names, true, s.store.EncryptKey) })
 	list := defineLocal(&cobra.Command{Use: "list", Short: "List the stored keys", Args: cobra.NoArgs},
 		func(s *session, _ []string) error { return s.printKeys(s.store.ListKeys(), s.store.ResolvePublicKey) })
 	show := defineLocal(&cobra.Command{
@@ -37,7 +42,17 @@ A NAME with a slash or the suffix .pem is a path. Any other is stored beside the
 		}
 		return s.printResult(description, description.PublicKey.String()+"\n")
 	})
-	return newParentCommand("key", "Manage the keys of admins, approvers and agents", generate, list, show)
+	return newParentCommand("key", "Manage the keys of admins, approvers and agents", generate, encrypt, list, show)
+}
+
+func (s *session) writeKeys(names []string, isEncrypted bool, write func(name, passphrase string) (api.Key, error)) (err error) {
+	var passphrase string
+	if isEncrypted {
+		if passphrase, err = profile.ReadPassphrase(nil, "New passphrase", "Repeat it"); err != nil {
+			return err
+		}
+	}
+	return s.printKeys(names, func(name string) (api.Key, error) { return write(name, passphrase) })
 }
 
 func (s *session) describeKey(name string, getKey func(string) (api.Key, error)) (description keyDescription, err error) {

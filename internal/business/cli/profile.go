@@ -44,7 +44,9 @@ func newProfileSetCommand() *cobra.Command {
 	flags.String("cluster-id", "", "the cluster's ID in `hex`, as its operators publish it")
 	flags.String("manifest-hash", "", "accept only the manifest with this hash in `hex` and its successors; commands keep it current")
 	flags.String("ca-file", "", "the PEM `file` that verifies the nodes, instead of the system's roots")
-	flags.StringP("key", "k", "", "the name or file of the default `key`")
+	flags.StringP("key", "k", "", "the name or file of the default `key`, or its public key in hex with --key-command")
+	flags.StringArray("key-command", nil, "the `program` that signs its input for a key in hex, and prints 64 bytes; repeat the flag for each argument")
+	flags.StringArray("passphrase-command", nil, "the `program` that prints an encrypted key's passphrase; repeat the flag for each argument")
 	flags.String("platform-key", "", "the name or file of the `key` that creates businesses")
 	flags.StringP("business", "b", "", "the default business's `ID`")
 	flags.String("solana-rpc-url", "", "the Solana RPC `URL` that supplies blockhashes and balances")
@@ -105,6 +107,10 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 			settings.CAFile, flagError = resolveCAFile(value)
 		case "key":
 			settings.Key, flagError = s.resolveKeyReference(value)
+		case "key-command":
+			settings.KeyCommand = getCommandFlag(flag)
+		case "passphrase-command":
+			settings.PassphraseCommand = getCommandFlag(flag)
 		case "platform-key":
 			settings.PlatformKey, flagError = s.resolveKeyReference(value)
 		case "business":
@@ -129,6 +135,14 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 	return err
 }
 
+// getCommandFlag returns a program and its arguments. An empty program clears the setting.
+func getCommandFlag(flag *pflag.Flag) []string {
+	if command := flag.Value.(pflag.SliceValue).GetSlice(); command[0] != "" { //nolint:errcheck // It is a StringArray.
+		return command
+	}
+	return nil
+}
+
 // resolveCAFile checks the file and makes its path absolute. An empty path clears the setting.
 func resolveCAFile(path string) (string, error) {
 	if path == "" {
@@ -145,7 +159,7 @@ func (s *session) resolveKeyReference(reference string) (string, error) {
 	if reference == "" {
 		return "", nil
 	}
-	if _, err := s.store.LoadKey(reference); err != nil || !profile.IsKeyPath(reference) {
+	if err := s.store.CheckKey(reference); err != nil || !profile.IsKeyPath(reference) {
 		return reference, err
 	}
 	return filepath.Abs(reference)

@@ -1,6 +1,8 @@
-package keyfile
+// Package secretinput reads secrets from private files and from programs.
+package secretinput
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,7 +16,8 @@ import (
 )
 
 const (
-	passphraseCommandTimeout = time.Minute
+	maxFileSize    = 64 << 10
+	commandTimeout = time.Minute
 	// outputCloseTimeout starts when the command ends. A process that it started, such as an agent, can keep its output open.
 	outputCloseTimeout = 2 * time.Second
 )
@@ -30,9 +33,9 @@ func ReadPassphrase(path string, command []string) (string, error) {
 		return "", errors.New("both a passphrase file and a passphrase command are set, expected one")
 	case len(command) > 0:
 		source = fmt.Sprintf("the output of passphrase command %q", command[0])
-		data, err = runPassphraseCommand(command)
+		data, err = RunCommand("passphrase command", command, nil)
 	case path != "":
-		data, err = readSecretFile(path)
+		data, err = ReadFile(path)
 	default:
 		return "", nil
 	}
@@ -50,18 +53,36 @@ func ReadPassphrase(path string, command []string) (string, error) {
 	return passphrase, nil
 }
 
-// runPassphraseCommand omits the arguments from its error, because they may hold a token.
-func runPassphraseCommand(arguments []string) ([]byte, error) {
+// ReadFile reads a small file that not every user can access.
+func ReadFile(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() || info.Size() > maxFileSize {
+		return nil, fmt.Errorf("%s is not a regular file of at most %d bytes", path, maxFileSize)
+	}
+	if info.Mode().Perm()&0o007 != 0 {
+		return nil, fmt.Errorf("%s has mode %04o, which gives every user access: run chmod 600 on it", path, info.Mode().Perm())
+	}
+	return os.ReadFile(path)
+}
+
+// RunCommand passes input to a program and returns its output. An error starts with description, and omits the arguments, which may hold a token.
+func RunCommand(description string, arguments []string, input []byte) ([]byte, error) {
 	// The program catches these signals too, and would otherwise act on them only after the timeout.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	ctx, cancel := context.WithTimeoutCause(ctx, passphraseCommandTimeout, fmt.Errorf("it did not exit within %v", passphraseCommandTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, commandTimeout, fmt.Errorf("it did not exit within %v", commandTimeout))
 	defer cancel()
 	var output boundedOutput
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr, command.WaitDelay = &output, os.Stderr, outputCloseTimeout
+	if input != nil {
+		command.Stdin = bytes.NewReader(input)
+	}
 	if err := command.Run(); output.err != nil || err != nil && !errors.Is(err, exec.ErrWaitDelay) {
-		return nil, fmt.Errorf("passphrase command %q: %w", arguments[0], cmp.Or(output.err, context.Cause(ctx), err))
+		return nil, fmt.Errorf("%s %q: %w", description, arguments[0], cmp.Or(output.err, context.Cause(ctx), err))
 	}
 	return output.data, nil
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/secretinput"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 	"github.com/cuvane/cuvane/internal/node/transport"
 )
@@ -201,7 +202,7 @@ func (n *Node) describeMismatch(cause error) error {
 
 // ReadPassphrase returns that of the node's key files.
 func (n *Node) ReadPassphrase() (string, error) {
-	passphrase, err := keyfile.ReadPassphrase(n.PassphraseFile, n.PassphraseCommand)
+	passphrase, err := secretinput.ReadPassphrase(n.PassphraseFile, n.PassphraseCommand)
 	if err != nil {
 		return "", fmt.Errorf("passphrase_file or passphrase_command: %w", err)
 	}

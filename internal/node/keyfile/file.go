@@ -12,11 +12,12 @@ import (
 
 	"filippo.io/age"
 	"github.com/google/renameio/v2"
+
+	"github.com/cuvane/cuvane/internal/lib/secretinput"
 )
 
 const (
-	agePrefix   = "age-encryption.org/"
-	maxFileSize = 64 << 10
+	agePrefix = "age-encryption.org/"
 )
 
 // ErrWrongPassphrase matches the result of Load for a file that another passphrase may decrypt.
@@ -27,7 +28,7 @@ var scryptWorkFactor = 18
 
 // Load reads a key file. The passphrase must be empty exactly if the file is not encrypted.
 func Load(path, passphrase string) (*Keys, error) {
-	data, err := readSecretFile(path)
+	data, err := secretinput.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -77,20 +78,6 @@ func Update(path, passphrase string, keys *Keys) error {
 		return err
 	}
 	return writeKeys(target, passphrase, keys, (*renameio.PendingFile).CloseAtomicallyReplace)
-}
-
-func readSecretFile(path string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() || info.Size() > maxFileSize {
-		return nil, fmt.Errorf("%s is not a regular file of at most %d bytes", path, maxFileSize)
-	}
-	if info.Mode().Perm()&0o007 != 0 {
-		return nil, fmt.Errorf("%s has mode %04o, which gives every user access: run chmod 600 on it", path, info.Mode().Perm())
-	}
-	return os.ReadFile(path)
 }
 
 // writeKeys writes keys to a temporary file beside path and calls publish to give it that name.

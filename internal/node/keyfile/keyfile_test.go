@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/secretinput"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
@@ -150,17 +151,17 @@ func TestKeysAreRedacted(t *testing.T) {
 }
 
 func TestPassphraseCommand(t *testing.T) {
-	if actual, err := ReadPassphrase("", []string{"echo", "$HOME; a"}); actual != "$HOME; a" || err != nil {
+	if actual, err := secretinput.ReadPassphrase("", []string{"echo", "$HOME; a"}); actual != "$HOME; a" || err != nil {
 		t.Errorf("passphrase = %q, error = %v", actual, err)
 	}
 	for expected, command := range map[string][]string{
 		"exit status 3": {"sh", "-c", "echo partial; exit 3"}, "is empty": {"true"}, "exceeds": {"yes"}, "not found": {"missing-program"},
 		"has 2 lines": {"sh", "-c", "echo Warning: update the client; echo secret"},
 	} {
-		_, err := ReadPassphrase("", command)
+		_, err := secretinput.ReadPassphrase("", command)
 		checkError(t, err, expected)
 	}
-	_, err := ReadPassphrase("passphrase", []string{"true"})
+	_, err := secretinput.ReadPassphrase("passphrase", []string{"true"})
 	checkError(t, err, "both")
 }
 
@@ -168,7 +169,7 @@ func TestPassphraseCommand(t *testing.T) {
 func TestPassphraseCommandMayLeaveAProcessRunning(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	command := []string{"sh", "-c", `while [ -d "$0" ]; do sleep 1; done 2>/dev/null & printf 'secret\r\n'`, t.TempDir()}
-	if actual, err := ReadPassphrase("", command); actual != "secret" || err != nil {
+	if actual, err := secretinput.ReadPassphrase("", command); actual != "secret" || err != nil {
 		t.Errorf("passphrase = %q, error = %v", actual, err)
 	}
 }
@@ -179,7 +180,7 @@ func TestReadPassphrase(t *testing.T) {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if actual, err := ReadPassphrase(path, nil); actual != expected || (err != nil) != (expected == "") {
+		if actual, err := secretinput.ReadPassphrase(path, nil); actual != expected || (err != nil) != (expected == "") {
 			t.Errorf("ReadPassphrase of %q = %q, %v", content, actual, err)
 		}
 	}

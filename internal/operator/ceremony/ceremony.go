@@ -15,6 +15,7 @@ import (
 	"maps"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/lib/secretinput"
 	"github.com/cuvane/cuvane/internal/node/config"
 	"github.com/cuvane/cuvane/internal/node/keyfile"
 )
@@ -46,7 +47,7 @@ func Run(ctx context.Context, options Options) (cluster.ID, error) {
 	if err := checkPreconditions(options, keys); err != nil {
 		return cluster.ID{}, err
 	}
-	passphrase, err := keyfile.ReadPassphrase(node.PassphraseFile, node.PassphraseCommand)
+	passphrase, err := secretinput.ReadPassphrase(node.PassphraseFile, node.PassphraseCommand)
 	if err != nil {
 		return cluster.ID{}, err
 	}

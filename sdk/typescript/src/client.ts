@@ -15,6 +15,7 @@ import {
 } from "./connection.js";
 import { DenialOperation } from "./deniedpayees.js";
 import { formatValue, TimeoutError, UnconfirmedWalletError } from "./errors.js";
+import type { Signer } from "./key.js";
 import { computePageLimit, DEFAULT_PAGE_SIZE, List } from "./list.js";
 import { changeSuspension, fetchUsage, type UsageFilter } from "./platform.js";
 import type {
@@ -39,6 +40,7 @@ import type {
   Totals,
   TotalsFilter,
   Usage,
+  WalletBatch,
   WalletDetails,
   WalletPolicy,
   Withdrawal,
@@ -97,7 +99,7 @@ export interface PaymentFilter {
 }
 
 /** Fetches the chain of manifests from several nodes, and verifies it against `clusterId` and `manifestHash`. */
-export async function connect(config: Config, options: CallOptions = {}): Promise<Client> {
+export async function connect(config: Config<KeyObject | Signer>, options: CallOptions = {}): Promise<Client> {
   return new Client(await Connection.open(config, options));
 }
 
@@ -129,7 +131,7 @@ export class Client {
   }
 
   /** Returns a client that signs with `key` and shares this one's connections. */
-  withKey(key: KeyObject): Client {
+  withKey(key: KeyObject | Signer): Client {
     return new Client(this.#connection.withKey(key));
   }
 
@@ -269,6 +271,11 @@ export class Client {
   /** Ends a wallet's payments and edits permanently. It moves no money, and withdrawals remain possible. */
   closeWallet(business: string, wallet: string, options?: CallOptions): Promise<WalletPolicy> {
     return this.#connection.request("POST", [business, wallet], { ...options, suffix: "/close" });
+  }
+
+  /** Closes many wallets, or authorizes a withdrawal from each, as one change. `Wallet.withdraw` then has each signed. */
+  async sendWalletBatch(business: string, batch: WalletBatch, options?: CallOptions): Promise<void> {
+    await this.#connection.request("POST", [business], { ...options, suffix: "/wallet-batches", body: batch });
   }
 
   /** Replaces or removes an agent's key in up to 1,000 wallets, as one change. */

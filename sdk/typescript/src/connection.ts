@@ -1,4 +1,4 @@
-import { createHash, sign, type KeyObject } from "node:crypto";
+import { createHash, type KeyObject } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { stringify } from "lossless-json";
@@ -7,8 +7,8 @@ import { runWithChildSignal } from "./abort.js";
 import type { ClusterClock } from "./clock.js";
 import { NodeDiscovery } from "./discovery.js";
 import { formatValue, PendingChangeError } from "./errors.js";
-import { createSession, executeCall, type Session } from "./execution.js";
-import { getPublicKey } from "./key.js";
+import { createSession, executeCall, type Session, type SignedHeaders } from "./execution.js";
+import { createCheckedSigner, type Signer } from "./key.js";
 import type { Manifest } from "./manifest.js";
 import type { HttpRequest } from "./message.js";
 import { hashAcknowledgementLeaf, hashFailureLeaf, hashRefusalLeaf, hashSealLeaf, verifyReceipt } from "./receipt.js";
@@ -29,7 +29,7 @@ const MAX_BODY_SIZE = 8 << 20;
 /** The wait of the SDK's own long polls. */
 export const POLL_WAIT_MS = 10_000;
 
-export interface Config extends TraceOptions {
+export interface Config<Key = KeyObject> extends TraceOptions {
   /** At least one node, as https://host:port. The client learns the others from it. */
   urls: readonly string[];
   /** Pins the cluster. It is the hash of the first manifest, whose operators certify the next one. */
@@ -40,8 +40,8 @@ export interface Config extends TraceOptions {
   recoveryTimes?: RecoveryTimes;
   /** Should store the next `recoveryTimes` synchronously. The client uses no answer of a recovered log before it returns. */
   onRecovery?: (recoveryTimes: RecoveryTimes) => void;
-  /** The Ed25519 private key that signs requests. */
-  key: KeyObject;
+  /** The Ed25519 private key that signs requests, or a signer that holds it. */
+  key: Key;
   /** PEM certificates that verify the nodes; Node's default roots if absent. */
   ca?: string | Buffer;
   /** How long a node that holds a call may be silent before the call also goes to another; 400 by default. */
@@ -89,19 +89,19 @@ export interface RequestOptions<T> extends WaitOptions {
 /** Sends signed calls to a pinned cluster. */
 export class Connection {
   readonly publicKey: PublicKey;
-  readonly #key: KeyObject;
+  readonly #signer: Signer;
 
   private constructor(
     private readonly session: Session,
     private readonly discovery: NodeDiscovery,
     readonly manifest: Manifest,
-    key: KeyObject,
+    key: KeyObject | Signer,
   ) {
-    this.publicKey = getPublicKey(key);
-    this.#key = key;
+    this.#signer = createCheckedSigner(key);
+    this.publicKey = this.#signer.publicKey;
   }
 
-  static async open(config: Config, { signal }: CallOptions): Promise<Connection> {
+  static async open(config: Config<KeyObject | Signer>, { signal }: CallOptions): Promise<Connection> {
     const clusterId = normalizeHash("clusterId", config.clusterId);
     const pinnedHash = normalizeHash("manifestHash", config.manifestHash ?? clusterId);
     const hedgeDelayMs = checkInteger("hedgeDelayMs", config.hedgeDelayMs ?? DEFAULT_HEDGE_DELAY_MS, 1, MAX_TIMEOUT_MS);
@@ -130,7 +130,7 @@ export class Connection {
     return this.session.clock;
   }
 
-  withKey(key: KeyObject): Connection {
+  withKey(key: KeyObject | Signer): Connection {
     return new Connection(this.session, this.discovery, this.manifest, key);
   }
 
@@ -246,21 +246,23 @@ export class Connection {
   #signRequest(
     { method, target, body }: HttpRequest,
     { latestTimestamp = 0, needsSealReceipt }: RequestOptions<never>,
-  ): Record<string, string> {
+  ): SignedHeaders | Promise<SignedHeaders> {
     const earliest = Number.isSafeInteger(latestTimestamp)
       ? Math.min(latestTimestamp, Date.now() + MAX_CLOCK_DIFFERENCE_MS) + 1
       : 0;
     const timestamp = String(Math.max(Date.now(), earliest));
     const bodyHash = createHash("sha256").update(body).digest("hex");
     const text = ["cuvane-v1", this.manifest.clusterId, method, target, timestamp, bodyHash].join("\n");
-    return {
+    const buildHeaders = (signature: Uint8Array): SignedHeaders => ({
       "Content-Type": "application/json",
       "Cuvane-Body-Hash": bodyHash,
       "Cuvane-Key": this.publicKey,
       "Cuvane-Timestamp": timestamp,
-      "Cuvane-Signature": sign(null, Buffer.from(text), this.#key).toString("hex"),
+      "Cuvane-Signature": Buffer.from(signature).toString("hex"),
       ...(needsSealReceipt && { "Cuvane-Require-Receipt": "true" }),
-    };
+    });
+    const signature = this.#signer.sign(Buffer.from(text));
+    return signature instanceof Promise ? signature.then(buildHeaders) : buildHeaders(signature);
   }
 }
 

@@ -11,6 +11,15 @@ import type {
   TransactionLimits,
 } from "./types.js";
 
+/** The configured signer has failed before a call was sent. */
+export class SignerError extends Error {
+  override readonly name = "SignerError";
+
+  constructor(detail: string, options?: ErrorOptions) {
+    super(`the signer failed: ${detail}`, options);
+  }
+}
+
 /**
  * The call may have taken effect. This is not a failure: repeat the call with the same request ID
  * or purchase ID, never with a new one.
@@ -138,7 +147,11 @@ export class PendingChangeError extends Error {
   override readonly name = "PendingChangeError";
 
   constructor(readonly change: Change) {
-    super(`change ${change.id} is pending: ${change.sent_by.length} of ${change.required} admins have sent it`);
+    super(
+      change.not_before === undefined
+        ? `change ${change.id} is pending: ${change.sent_by.length} of ${change.required} admins have sent it`
+        : `change ${change.id} waits for the business's withdrawal_delay_seconds: send it again from ${change.not_before}`,
+    );
   }
 }
 

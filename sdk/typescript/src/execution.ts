@@ -58,9 +58,15 @@ export function createSession(
   };
 }
 
+export type SignedHeaders = Record<string, string>;
+
 export interface Call<T> extends HttpRequest {
   /** Is absent from a public call, which is unsigned and which each node gets at most once. */
-  route?: { shard: number; wallet?: string; signRequest: (request: HttpRequest) => Record<string, string> };
+  route?: {
+    shard: number;
+    wallet?: string;
+    signRequest: (request: HttpRequest) => SignedHeaders | Promise<SignedHeaders>;
+  };
   /** Marks a call whose outcome is unknown if no answer arrives. */
   isMutation: boolean;
   /** Marks a call whose caller learns the outcome of a `request_id_conflict` by reading the payment. */
@@ -84,7 +90,15 @@ function hasExpiredTimestamp(problem: ProblemError): boolean {
 
 /** Sends a call until it accepts an answer, the cluster rejects it, or time runs out. */
 export function executeCall<T>(session: Session, call: Call<T>): Promise<T> {
-  return new Promise((resolve, reject) => new Execution(session, call, resolve, reject));
+  return new Promise((resolve, reject) => {
+    // Nodes serve calls in the order of their timestamps, so the time in the queue must count.
+    const headers = call.signal?.aborted ? {} : (call.route?.signRequest(call) ?? {});
+    if (headers instanceof Promise) {
+      headers.then((signed) => new Execution(session, call, signed, resolve, reject)).catch(reject);
+    } else {
+      new Execution(session, call, headers, resolve, reject);
+    }
+  });
 }
 
 function classifyCall(call: Call<unknown>): CallClass {
@@ -102,9 +116,10 @@ class Execution<T> implements CallOutput {
   readonly #state: CallState;
   readonly #traceparent: string | undefined;
   #request: HttpRequest;
-  #headers: Record<string, string> = {};
-  #signedAt = -Infinity;
-  #signatureCount = 0;
+  /** Is a promise while a signer renews the signature. */
+  #headers: SignedHeaders | Promise<SignedHeaders>;
+  #signedAt = performance.now();
+  #signatureCount = 1;
   #attemptCount = 0;
   #isEnded = false;
   /** Says that a node gave a verdict without a valid receipt. */
@@ -116,6 +131,7 @@ class Execution<T> implements CallOutput {
   constructor(
     private readonly session: Session,
     private readonly call: Call<T>,
+    headers: SignedHeaders,
     private readonly resolve: (result: T) => void,
     private readonly reject: (error: unknown) => void,
   ) {
@@ -124,7 +140,7 @@ class Execution<T> implements CallOutput {
     }
     this.#traceparent = findTraceparent(session.trace?.getTraceparent?.());
     this.#request = this.#traceparent ? { ...call, isMultiplexed: false } : call;
-    this.#refreshSignature(); // Nodes serve calls in the order of their timestamps, so the time in the queue must count.
+    this.#headers = headers;
     addAbortListener(call.signal, this.#handleAbort);
     const request = {
       shard: call.route?.shard ?? NO_SHARD,
@@ -145,10 +161,16 @@ class Execution<T> implements CallOutput {
     const { route, isMutation, resolvesConflict, hasCallId } = this.call;
     const maySign = this.#signedAt === -Infinity || !isMutation || resolvesConflict === true || hasCallId === true;
     if (route !== undefined && maySign && performance.now() - this.#signedAt > RESIGN_INTERVAL_MS) {
-      this.#headers = route.signRequest(this.#request);
+      const [previous, renewed] = [this.#headers, route.signRequest(this.#request)];
+      this.#headers = renewed instanceof Promise ? renewed.catch(() => previous) : renewed; // That may still be valid.
       this.#signedAt = performance.now();
       this.#signatureCount++;
     }
+  }
+
+  /** Is a method, so that the type checker assumes no value across an `await`. */
+  #hasEnded(): boolean {
+    return this.#isEnded;
   }
 
   startAttempt(node: string): void {
@@ -166,6 +188,10 @@ class Execution<T> implements CallOutput {
    * The exception is a large response, which would slow the next call.
    */
   async #runAttempt(node: string): Promise<void> {
+    const headers = { ...(this.#headers instanceof Promise ? await this.#headers : this.#headers) };
+    if (this.#hasEnded()) {
+      return;
+    }
     const { transport, executor, router, clock, recoveryTimes, trace } = this.session;
     const handleProgress = (size: number): void => {
       if (!executor.scheduler.recordProgress(this.#state, node, size, performance.now())) {
@@ -175,7 +201,6 @@ class Execution<T> implements CallOutput {
     const shard = this.call.route?.shard ?? NO_SHARD;
     const recoveryTime = recoveryTimes[shard] ?? 0;
     const isOutdated = (): boolean => (recoveryTimes[shard] ?? 0) > recoveryTime;
-    const headers = { ...this.#headers };
     if (shard !== NO_SHARD) {
       headers["Cuvane-Recovery-Time"] = String(recoveryTime);
     }
@@ -200,7 +225,7 @@ class Execution<T> implements CallOutput {
         reportAttempt(pendingResponse, attempt, trace.onAttempt);
       }
       response = await pendingResponse;
-      if (this.#isEnded) {
+      if (this.#hasEnded()) {
         return;
       }
       this.#answer = this.call.accept(response, headers, node);

@@ -24,12 +24,13 @@ export {
   QuotaError,
   RefusedError,
   RelayError,
+  SignerError,
   TimeoutError,
   UnconfirmedWalletError,
   UnusablePaymentError,
   type RelayErrorCode,
 } from "./errors.js";
-export { generateKey, getPublicKey, loadKey, parseKey, saveKey } from "./key.js";
+export { generateKey, getPublicKey, loadKey, parseKey, saveKey, type Signer } from "./key.js";
 export type { List, PageOptions } from "./list.js";
 export { ManifestConflictError } from "./manifestchain.js";
 export { PayeeIsNoOwnerError } from "./payeeerror.js";

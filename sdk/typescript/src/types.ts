@@ -307,6 +307,10 @@ export interface BusinessPolicy {
   /** Named budgets that wallet policies can refer to. */
   groups?: Record<string, GroupLimits>;
   payee_lists?: Record<string, string[]>;
+  /** How long a withdrawal waits after its quorum, and an edit that would avoid that wait. */
+  withdrawal_delay_seconds?: number;
+  /** A withdrawal to one of these does not wait. */
+  withdrawal_payees?: string[];
   frozen?: boolean;
   /** A read of a frozen policy has it. An edit with it lifts only that freeze, and one without lifts none. */
   freeze_id?: string;
@@ -452,6 +456,14 @@ export interface WalletDetails extends NewWallet {
 export type CreatedWallet = Omit<WalletDetails, "policy" | "budget"> &
   Partial<Pick<WalletDetails, "policy" | "budget">>;
 
+/** Closes up to 1,000 wallets, or authorizes one withdrawal from each. */
+export interface WalletBatch {
+  close?: string[];
+  withdrawals?: { wallet: string; request_id: string; withdrawal: Withdrawal }[];
+  /** The sum of `freeze_count` over the wallets of `withdrawals`. */
+  freeze_count?: number;
+}
+
 /** An admin change that is pending or has taken effect. */
 export interface Change {
   id: string;
@@ -463,7 +475,11 @@ export interface Change {
     | "close_wallet"
     | "rotate_agent"
     | "reconciliation"
-    | "suspension";
+    | "suspension"
+    | "wallet_batch";
+  batch?: WalletBatch;
+  /** On a pending change that has its quorum. It takes effect when an admin sends it again from that time on. */
+  not_before?: Timestamp;
   wallet?: string;
   business_policy?: BusinessPolicy;
   wallet_policy?: WalletPolicy;
@@ -473,9 +489,9 @@ export interface Change {
   suspension?: Suspension;
   request_id?: string;
   withdrawal?: Withdrawal;
-  /** The ID of the rotation or closure that this wallet policy follows from. */
+  /** The ID of the rotation, closure or batch that this change follows from. */
   cause?: string;
-  /** In the list of pending changes, a rotation that takes no vote under its wallets' current policies. */
+  /** In the list of pending changes, a rotation or a batch that takes no vote in its wallets' current state. */
   obsolete?: boolean;
   /** On a recovery's freeze, the time from which payments and changes may be missing. */
   lost_since?: Timestamp;

@@ -3,6 +3,8 @@ package profile
 
 import (
 	"context"
+	"crypto"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -24,10 +26,13 @@ type Profile struct {
 	RecoveryTimes map[int]uint64 `json:"recovery_times,omitempty"`
 	// CAFile is empty for the system's roots.
 	CAFile string `json:"ca_file,omitzero"`
-	// Key and PlatformKey are arguments of [Store.LoadKey].
+	// Key and PlatformKey are arguments of [Store.OpenSigner].
 	Key         string `json:"key,omitzero"`
 	PlatformKey string `json:"platform_key,omitzero"`
-	Business    string `json:"business,omitzero"`
+	// KeyCommand signs for a key that is given in hex. PassphraseCommand prints the passphrase of an encrypted key.
+	KeyCommand        []string `json:"key_command,omitempty"`
+	PassphraseCommand []string `json:"passphrase_command,omitempty"`
+	Business          string   `json:"business,omitzero"`
 	// SolanaRPCURL supplies blockhashes, and both RPC URLs supply balances. VerifierURL is set only for a development cluster.
 	SolanaRPCURL string `json:"solana_rpc_url,omitzero"`
 	BaseRPCURL   string `json:"base_rpc_url,omitzero"`
@@ -73,10 +78,15 @@ func (p *Profile) Validate() error {
 // ErrInvalidSettings matches the errors of Connect that no retry corrects.
 var ErrInvalidSettings = errors.New("check the profile's --url, --ca-file and --cluster-id")
 
-// Connect returns a client whose calls key signs. A zero timeout selects the client's default. onRecovery is client.Config.OnRecovery.
-func (p *Profile) Connect(ctx context.Context, key client.PrivateKey, timeout time.Duration, onRecovery func(map[int]uint64)) (_ *client.Client, err error) {
+// Connect returns a client whose calls signer signs. A zero timeout selects the client's default. onRecovery is client.Config.OnRecovery.
+func (p *Profile) Connect(ctx context.Context, signer crypto.Signer, timeout time.Duration, onRecovery func(map[int]uint64)) (_ *client.Client, err error) {
 	config := client.Config{
-		URLs: p.URLs, ClusterID: p.ClusterID, ManifestHash: p.ManifestHash, RecoveryTimes: p.RecoveryTimes, OnRecovery: onRecovery, Key: key, Timeout: timeout,
+		URLs: p.URLs, ClusterID: p.ClusterID, ManifestHash: p.ManifestHash, RecoveryTimes: p.RecoveryTimes, OnRecovery: onRecovery, Timeout: timeout,
+	}
+	if key, isInMemory := signer.(ed25519.PrivateKey); isInMemory {
+		config.Key = client.PrivateKey(key)
+	} else {
+		config.Signer = signer
 	}
 	if err = p.Validate(); err == nil && p.CAFile != "" {
 		config.RootCAs, err = client.LoadRootCAs(p.CAFile)
