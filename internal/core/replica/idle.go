@@ -1,6 +1,10 @@
 package replica
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/cuvane/cuvane/internal/core/cluster"
+)
 
 // HeartbeatTicks is the period of a leader's heartbeats.
 const HeartbeatTicks = heartbeatTicks
@@ -18,4 +22,9 @@ func (r *Replica) HandleNodeHeartbeat(ageTicks int) {
 }
 
 // SkipTicks takes the number of ticks that an idle replica has not got. They end the effect of MarkUnstable, and no timeout.
-func (r *Replica) SkipTicks(count int) { r.unstableTicks = max(0, r.unstableTicks-count) }
+// A leader then has no heartbeats in flight, so its check of the quorum waits for a round trip more.
+func (r *Replica) SkipTicks(count int) {
+	if r.unstableTicks = max(0, r.unstableTicks-count); count > 0 && r.role == raft.StateLeader {
+		r.graceTicks = max(r.graceTicks, heartbeatTicks+r.getRoundTripTicks(cluster.Threshold-1))
+	}
+}
