@@ -35,3 +35,19 @@ Five nodes with 256 shards on six cores, 35 to 45 s after the start, beside othe
 | No periodic compaction scheduler: Pebble woke ten times a second for each database | 0.55 |
 
 The rest is the nodes' own ticks, the probe for stalls every 4 ms, and the statuses.
+
+## A wrong guess
+
+One seed of `sim.TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` failed. In that scenario the first payment wakes the shard just as the
+leader's link turns bad. The share of seeds with a wait above 1.65 s, which is 3.3 to 3.9% without sleep:
+
+| Variant | Seeds | Above 1.65 s | Above 2 s |
+| --- | ---: | ---: | ---: |
+| No sleep | 2,400 | 3.7% | 3 |
+| Sleep, and a silent voter wakes the shard | 900 | p99 1,947 ms against 1,802 | at least 3 |
+| Skipped ticks end a replica's time as a poor candidate (the wrong guess) | 450 | 9.1% | at least 3 |
+| The nodes' heartbeats count for 300 ms after a sleep | 600 | 4.7% | 2 |
+| The first check of the quorum waits a round trip more | 600 | 4.3% | 2 |
+
+An active leader has heartbeats in flight, so a slower link shows as two short gaps. A woken one had a single gap of a whole round trip, took
+a signer for failed, and closed a round that would have finished. The remaining late seeds are those of direct rounds, and occur without sleep too.
