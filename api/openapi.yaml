@@ -560,7 +560,7 @@ paths:
         - {name: since, in: query, description: Inclusive bound on the UTC day of `decided_at`., schema: {type: string, format: date}}
         - {name: until, in: query, description: Exclusive., schema: {type: string, format: date}}
         - $ref: "#/components/parameters/cursor"
-        - $ref: "#/components/parameters/limit"
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 100}}
       responses:
         "200":
           description: A page of totals.

@@ -2,6 +2,9 @@ package api
 
 import "time"
 
+// MaxTotalsPageSize replaces MaxPageSize in a list of totals, whose items are small.
+const MaxTotalsPageSize = 5000
+
 // Dimension is what totals are grouped by.
 type Dimension string
 

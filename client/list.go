@@ -23,6 +23,8 @@ type List[T any] struct {
 	request *call
 	query   url.Values
 	verify  func(*api.Page[T]) error
+	// pageScale, unless it is zero, multiplies the limits that All chooses.
+	pageScale int
 }
 
 // GetPage returns up to limit items from cursor on. An empty cursor selects the first page, and a
@@ -51,7 +53,7 @@ func (l *List[T]) All(ctx context.Context) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for cursor, limit := "", api.DefaultPageSize; ; {
 			start := time.Now()
-			page, err := l.GetPage(ctx, cursor, limit)
+			page, err := l.GetPage(ctx, cursor, limit*max(l.pageScale, 1))
 			limit = computePageLimit(limit, time.Since(start))
 			if err != nil {
 				yield(*new(T), err)

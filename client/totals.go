@@ -14,7 +14,7 @@ import (
 func (c *Client) ListTotals(business string, filter api.TotalsFilter) *List[api.Totals] {
 	list := &List[api.Totals]{
 		client: c, request: c.newCall(http.MethodGet, businessPath+"/totals", business),
-		query: url.Values{"by": {string(filter.By)}, "key": {filter.Key}},
+		query: url.Values{"by": {string(filter.By)}, "key": {filter.Key}}, pageScale: api.MaxTotalsPageSize / api.MaxPageSize,
 	}
 	if filter.IsDaily {
 		list.query.Set("daily", "true")

@@ -167,8 +167,9 @@ func (f *fixture) exercisePlatform() {
 	f.expect(200, f.PlatformKey, "GET", "/v1/shards/0/usage?since=2020-01-01", nil, `"signed":1`)
 	f.expect(403, admin, "GET", "/v1/shards/0/usage", nil)
 
-	f.expect(200, admin, "GET", businessPath+"/totals?by=payee&daily=true&since=2020-01-01&key="+payee.String(), nil, `"purchases":{"count":1,`)
+	f.expect(200, admin, "GET", businessPath+"/totals?limit=5000&by=payee&daily=true&since=2020-01-01&key="+payee.String(), nil, `"purchases":{"count":1,`)
 	f.expect(400, admin, "GET", businessPath+"/totals?by=day", nil, "expected wallet")
+	f.expect(400, admin, "GET", businessPath+"/totals?limit=5001", nil, "from 1 to 5000")
 	f.expect(403, agent, "GET", businessPath+"/totals", nil)
 }
 

@@ -75,10 +75,12 @@ func (q *queryParser) takeSequence(name string) uint64 {
 	})
 }
 
-func (q *queryParser) takeLimit() int {
-	limit := takeParameter(q, "limit", fmt.Sprint("an integer from 1 to ", api.MaxPageSize), func(text string) (int, bool) {
+func (q *queryParser) takeLimit() int { return q.takeLimitUpTo(api.MaxPageSize) }
+
+func (q *queryParser) takeLimitUpTo(maxLimit int) int {
+	limit := takeParameter(q, "limit", fmt.Sprint("an integer from 1 to ", maxLimit), func(text string) (int, bool) {
 		limit, err := strconv.Atoi(text)
-		return limit, err == nil && limit >= 1 && limit <= api.MaxPageSize
+		return limit, err == nil && limit >= 1 && limit <= maxLimit
 	})
 	if limit == 0 {
 		return api.DefaultPageSize

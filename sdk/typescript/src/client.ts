@@ -439,7 +439,8 @@ export class Client {
   /** Lists a business's totals for its admins and readers, by key and then by day. Each item is complete. */
   listTotals(business: string, { by, key, daily, since, until }: TotalsFilter = {}): List<Totals> {
     const query = { by, key, daily: daily ? "true" : undefined, since, until };
-    return this.#createList([business], { suffix: "/totals", query });
+    const pageScale = 5;
+    return new List(this.#createList<Totals>([business], { suffix: "/totals", query }).getPage, pageScale);
   }
 
   /** Lists the admin changes that wait for more admins. */

@@ -9,20 +9,25 @@ const TARGET_PAGE_MS = 5000;
 export interface PageOptions extends CallOptions {
   /** The previous page's `next_cursor`; the first page if absent. */
   cursor?: string;
-  /** 100 by default, and at most 1,000. */
+  /** 100 by default, and at most 1,000, or 5,000 for totals. */
   limit?: number;
 }
 
 /** A query whose results arrive in pages. Making one sends nothing, and `for await` yields every item. */
 export class List<T> implements AsyncIterable<T> {
-  constructor(readonly getPage: (options?: PageOptions) => Promise<Page<T>>) {}
+  /** `pageScale` multiplies the limits that the iterator chooses. */
+  constructor(
+    readonly getPage: (options?: PageOptions) => Promise<Page<T>>,
+    private readonly pageScale = 1,
+  ) {}
 
   async *[Symbol.asyncIterator](): AsyncGenerator<T> {
     let options: PageOptions = {};
     do {
       const startedAt = performance.now();
       const page = await this.getPage(options);
-      options = { cursor: page.next_cursor, limit: computePageLimit(options.limit ?? DEFAULT_PAGE_SIZE, startedAt) };
+      const limit = computePageLimit((options.limit ?? DEFAULT_PAGE_SIZE) / this.pageScale, startedAt) * this.pageScale;
+      options = { cursor: page.next_cursor, limit };
       yield* page.items;
     } while (options.cursor);
   }
