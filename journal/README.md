@@ -90,6 +90,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The request index at ten billion keys](request-index.md)
 - [Filters for ten billion payments](dense-filters.md)
 - [History segments](history-segments.md)
+- [Indexes and totals of payments](payment-index.md)
 - [The S3 client](object-store.md)
 - [Log archives in a bucket](archives-in-buckets.md)
 - [Checkpoints, archives and offline recovery](checkpoints.md)
