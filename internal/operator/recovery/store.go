@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -56,7 +57,10 @@ func (s diskStore) AdoptSegments(copied certified.Copy) error {
 	if err != nil {
 		return err
 	}
-	return own.AdoptSegments(copied.Shard, copied.State, copied.Segments)
+	const maxSegmentCopies = 16 // Each waits for a sync or a bucket.
+	tasks := new(errgroup.Group)
+	tasks.SetLimit(maxSegmentCopies)
+	return own.AdoptSegments(copied.Shard, copied.State, copied.Segments, tasks)
 }
 
 func (s diskStore) GetTemporaryPrefix() string {

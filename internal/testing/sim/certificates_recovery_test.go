@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/disk"
@@ -26,7 +28,9 @@ func (s certifiedStore) OpenCopy(id cluster.Shard) (certified.Copy, error) {
 }
 
 func (s certifiedStore) AdoptSegments(copied certified.Copy) error {
-	return s.openSegments(&s.importing.segments).AdoptSegments(copied.Shard, copied.State, copied.Segments)
+	tasks := new(errgroup.Group)
+	tasks.SetLimit(1)
+	return s.openSegments(&s.importing.segments).AdoptSegments(copied.Shard, copied.State, copied.Segments, tasks)
 }
 
 func (certifiedStore) GetTemporaryPrefix() string { return "" }
