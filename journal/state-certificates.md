@@ -56,9 +56,38 @@ So the existing attestation signs excerpts too. Each operator hashes the excerpt
 the policies with their signatures, and the range's events with one neighbor on each side. The excerpts must span the history without a gap. Each names the shard's last recovery, so that none from a lost history fits a later one.
 During a fork that nobody has noticed, excerpts of both sides could be mixed.
 
+## Measurements
+
+Five processes on six cores and one shared disk, with four shards and one business of 500 Solana wallets. The last 20,000 payments follow the certificate and the previous verified backup,
+and are the audited range. The page cache was warm. Each cell has three alternating runs, in seconds. The recovery restores one node's backup and imports it at the other four, of which one is timed.
+
+| | 120,000 payments | 1,200,000 payments | All history, one run of each size |
+| --- | --- | --- | --- |
+| `backup --verify` | 1.97 to 2.29 | 2.30 to 2.43 | 8.5 and 82.7 |
+| `audit export` | 0.56 to 0.60 | 0.64 to 0.75 | 2.3 and 22.1 |
+| `audit verify` | 0.95 to 1.05 | 1.05 to 1.12 | 5.4 and 50.9 |
+| Recovery: copying the backup | 0.22 to 0.24 | 0.50 to 0.55 | |
+| Five reports and three approvals | 0.55 to 0.67 | 0.66 to 0.71 | |
+| `apply` at the source | 1.18 to 1.57 | 1.46 to 1.58 | |
+| `apply --copy-from` | 1.39 to 1.77 | 2.28 to 2.38 | |
+| Start until all are ready | 1.84 to 2.11 | 2.08 to 2.60 | |
+| The whole recovery | 5.2 to 6.2 | 7.3 to 7.7 | |
+
+The first import copied its segments one at a time, and took 3.4 to 4.1 s at the larger size. In that series one backup took 3.0 s, and one copy of a backup 2.7 s.
+The replay takes about a second for the 20,000 payments. At that rate, four hours of a shard with 480 payments a second would take six minutes.
+
+No payment runs any code of this. To see a certification's side effects, the larger cluster took 2,000 payments a second for 20 s, three times each, alternately:
+
+| `certificate_interval` | p50, ms | p99, ms | CPU of five nodes, s |
+| --- | --- | --- | --- |
+| 4 h, so none ran | 11.1 to 11.3 | 27 to 29 | 80 to 83 |
+| 8 s, or 1,800 times as often | 9.4 to 12.2 | 44 to 51 | 80 to 84 |
+
+So payments are slower while all five replicas hash and write at once, here on shared cores and one disk. At the default that is a few seconds in four hours, until the index is large.
+
 ## What still grows
 
-- Each certification and each verification hashes the index.
+- Each certification and each verification hashes the index. At the 5.8 million keys a second of a checkpoint, 1.6 billion would take five minutes of one core. That was not measured.
 - An import copies the index and the segments that its node lacks, and a restore copies the backup.
 - A backup links each segment and archive, and a range's export has every change and wallet.
 - The replay is serial within a shard, and shards are verified one after another.
