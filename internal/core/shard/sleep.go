@@ -51,8 +51,8 @@ func isPeriodic(message peerproto.Message) bool {
 func (m *member) hasWork() bool {
 	status := &m.status
 	return !status.IsTrusted() || status.Leader == 0 || status.IsPromoting || status.Applied != status.LastIndex || len(m.writeTimes) > 0 ||
-		status.IsLoadingShares || status.IsAwaitingHashes || !status.History.IsComplete() || m.ledger.CountSigningPayments() > 0 ||
-		!m.watchdog.IsIdle() || status.IsLeader && !m.set.hasCorrectClock()
+		status.IsLoadingShares || status.IsAwaitingHashes || !status.History.IsComplete() || status.History.UnindexedCount > 0 ||
+		m.ledger.CountSigningPayments() > 0 || !m.watchdog.IsIdle() || status.IsLeader && !m.set.hasCorrectClock()
 }
 
 // isIdle returns peerproto.ShardStatus.IsIdle.
