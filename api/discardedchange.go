@@ -27,4 +27,9 @@ type DiscardedChange struct {
 	// Version is that of the policy which superseded the change.
 	Version uint64    `json:"version,omitzero"`
 	Time    time.Time `json:"time"`
+	// Proposer is the admin who sent the change first, if that is known.
+	Proposer Key `json:"proposer,omitzero"`
+	// A read of one discarded edit has its policy, unless that is large. A list has none.
+	BusinessPolicy *BusinessPolicy `json:"business_policy,omitzero"`
+	WalletPolicy   *WalletPolicy   `json:"wallet_policy,omitzero"`
 }

@@ -451,7 +451,7 @@ paths:
       parameters: [$ref: "#/components/parameters/cursor", $ref: "#/components/parameters/limit"]
       responses:
         "200":
-          description: A page of changes, without their content. One that was sent again may have taken effect since.
+          description: A page of changes, without their content. An edit leaves the list when it is sent again; another change may have taken effect since.
           content:
             application/json:
               schema:
@@ -460,6 +460,37 @@ paths:
                 required: [items]
                 properties:
                   items: {type: array, items: {$ref: "#/components/schemas/DiscardedChange"}}
+                  next_cursor: {$ref: "#/components/schemas/Cursor"}
+        "429": {$ref: "#/components/responses/RetryLater"}
+        "503": {$ref: "#/components/responses/RetryLater"}
+        4XX: {$ref: "#/components/responses/Problem"}
+  /v1/businesses/{business}/repeated-freezes:
+    parameters: [$ref: "#/components/parameters/business"]
+    get:
+      operationId: listRepeatedFreezes
+      tags: [businesses]
+      summary: List each admin's latest freeze of each target that was frozen already (admins and readers)
+      parameters: [$ref: "#/components/parameters/cursor", $ref: "#/components/parameters/limit"]
+      responses:
+        "200":
+          description: A page, ordered by wallet ID. An item without a wallet is for the business. Lifted freezes stay listed.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [items]
+                properties:
+                  items:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [admin, time]
+                      properties:
+                        wallet: {type: string}
+                        admin: {$ref: "#/components/schemas/Key"}
+                        time: {type: string, format: date-time}
                   next_cursor: {$ref: "#/components/schemas/Cursor"}
         "429": {$ref: "#/components/responses/RetryLater"}
         "503": {$ref: "#/components/responses/RetryLater"}
@@ -1474,6 +1505,7 @@ components:
           $ref: "#/components/schemas/Time"
           description: On a recovery's freeze. The operators' estimate of when the loss began, or in 1970 if they have none.
         obsolete: {type: boolean, description: "In the list of pending changes, a rotation or a batch that takes no vote in its wallets' current state."}
+        removed_proposer: {$ref: "#/components/schemas/Key", description: "In the list of pending changes, the first sender, if that key is no admin's any more."}
         sent_by: {$ref: "#/components/schemas/Keys"}
         required: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
@@ -1927,6 +1959,9 @@ components:
           enum: [superseded, expired, freeze, recovery]
           description: "`freeze` means that an admin repeated the freeze that it would have lifted, or froze the withdrawal's wallet or business, and `recovery` that it is a withdrawal which lost data may hold."
         version: {type: integer, format: int64, description: That of the policy which superseded the change.}
+        proposer: {$ref: "#/components/schemas/Key"}
+        business_policy: {$ref: "#/components/schemas/BusinessPolicy", description: "Only in a read of one change, and only up to 8 KiB as stored."}
+        wallet_policy: {$ref: "#/components/schemas/WalletPolicy", description: Like business_policy.}
         time: {type: string, format: date-time}
     CheckResult:
       type: object

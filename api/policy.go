@@ -186,6 +186,8 @@ type Change struct {
 	Cause Hash `json:"cause,omitzero"`
 	// IsObsolete marks, in the list of pending changes, a rotation or a batch that takes no vote in its wallets' current state.
 	IsObsolete bool `json:"obsolete,omitzero"`
+	// RemovedProposer is, in the list of pending changes, the key that sent the change first, if that is no admin's any more.
+	RemovedProposer Key `json:"removed_proposer,omitzero"`
 	// LostSince is set on a recovery's freeze. It is the operators' estimate of when the loss began, or in 1970 if
 	// they have none.
 	LostSince time.Time `json:"lost_since,omitzero"`

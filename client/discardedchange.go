@@ -20,3 +20,8 @@ func (c *Client) GetDiscardedChange(ctx context.Context, business, idPrefix stri
 func (c *Client) ListDiscardedChanges(business string) *List[api.DiscardedChange] {
 	return &List[api.DiscardedChange]{client: c, request: c.newCall(http.MethodGet, businessPath+"/discarded-changes", business)}
 }
+
+// ListRepeatedFreezes lists each admin's latest freeze of each target that was frozen already, ordered by wallet ID.
+func (c *Client) ListRepeatedFreezes(business string) *List[api.RepeatedFreeze] {
+	return &List[api.RepeatedFreeze]{client: c, request: c.newCall(http.MethodGet, businessPath+"/repeated-freezes", business)}
+}

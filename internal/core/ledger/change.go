@@ -45,10 +45,9 @@ func (l *Ledger) commitChange(b *state.Business, c *record.Change) {
 	}
 	// Other proposals for the same policy are now void, because this change has taken the version that they
 	// name.
-	isPolicy := c.Kind == api.ChangeBusinessPolicy || c.Kind == api.ChangeWalletPolicy
 	l.removeProposals(b, notDiscarded, func(p *record.Proposal) bool { return p.ID == c.ID })
 	l.removeProposals(b, api.DiscardSuperseded, func(p *record.Proposal) bool {
-		return isPolicy && p.Kind == c.Kind && p.Wallet == c.Wallet || c.Kind == api.ChangeBusinessPolicy && p.Kind == api.ChangeReconciliation
+		return isPolicyKind(c.Kind) && p.Kind == c.Kind && p.Wallet == c.Wallet || c.Kind == api.ChangeBusinessPolicy && p.Kind == api.ChangeReconciliation
 	})
 	l.store.SaveAdminState(b)
 }

@@ -47,11 +47,15 @@ func TestDiscardedChangeKeepsItsReason(t *testing.T) {
 			f.confirmKeys(admin2)
 			f.editBusiness(func(p *api.BusinessPolicy) { p.AdminQuorum = 2 })
 			f.call(admin1, "POST", "/wallets/w/freeze", nil)
-			id := f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Frozen = false }), "pending").Pending.ID
+			pending := f.expect(f.editWallet(func(p *api.WalletPolicy) { p.Frozen = false }), "pending").Pending
+			id := pending.ID
 			expectEqual(t, "result while pending", summarizeError(getError(f.getDiscardedChange(admin1, id.String()))), "not_found")
 			c.discard(f)
 			expected := &api.DiscardedChange{
 				ID: id, Kind: api.ChangeWalletPolicy, Wallet: "w", Reason: c.reason, Version: c.version, Time: record.ConvertTime(f.now),
+			}
+			if name != "expiry" { // No entry has ended that change yet.
+				expected.Proposer, expected.WalletPolicy = admin1.key, pending.WalletPolicy
 			}
 			for _, idPrefix := range []string{id.String(), strings.ToUpper(id.String()[:25])} {
 				expectEqual(t, "change", must(f.getDiscardedChange(admin1, idPrefix)), expected)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cuvane/cuvane/api"
+	"github.com/cuvane/cuvane/internal/core/codec"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
@@ -64,6 +65,9 @@ func (l *Ledger) applyFreeze(b *state.Business, request *logformat.Request) {
 		renewal := record.FreezeRenewal{Version: version, LogTime: l.meta.Head.Time, ID: hashSignature(request)}
 		//guard:effect I5 TestDelayedVoteDoesNotLiftARenewedFreeze
 		l.store.Set(l.store.MakeFreezeRenewalKey(b, request.Wallet), renewal.Append(nil))
+		if l.hasRule(rule.RepeatedFreezes) {
+			l.store.Set(l.store.MakeRepeatedFreezeKey(b, request.Wallet, request.Key), codec.AppendUvarints(nil, uint64(renewal.LogTime)))
+		}
 	}
 	//guard:reject I5 TestFreezeOfAFrozenTargetEndsWithdrawals TestFreezeTakesOneAdminAndLiftingTheQuorum
 	if !isFrozen || b.GetLastChange(api.ChangeWithdrawal) > policySequence {

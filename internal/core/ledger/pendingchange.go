@@ -20,15 +20,15 @@ func (l *Ledger) removeProposals(b *state.Business, reason api.DiscardReason, ma
 		if !matches(&p) && !p.IsExpired(l.meta.Head.Time) {
 			return false
 		}
-		l.store.Delete(l.store.MakeProposalKey(b.Number, p.ID))
 		if discarded := p.Discard(reason, l.meta.Head.Time); discarded.Reason != notDiscarded && l.hasRule(rule.DiscardedChanges) {
-			l.storeDiscardedChange(b, discarded)
+			l.storeDiscardedChange(b, &p, discarded)
 		}
+		l.store.Delete(l.store.MakeProposalKey(b.Number, p.ID))
 		return true
 	})
 }
 
-func (l *Ledger) storeDiscardedChange(b *state.Business, change *api.DiscardedChange) {
+func (l *Ledger) storeDiscardedChange(b *state.Business, p *record.Proposal, change *api.DiscardedChange) {
 	switch {
 	case change.Reason != api.DiscardSuperseded:
 	case change.Wallet == "":
@@ -36,7 +36,24 @@ func (l *Ledger) storeDiscardedChange(b *state.Business, change *api.DiscardedCh
 	default:
 		change.Version = l.store.LoadWallet(b, change.Wallet).Policy.Version
 	}
-	l.store.Set(l.makeDiscardedChangeKey(b, change.ID), record.AppendDiscardedChange(nil, change))
+	var content []byte
+	if l.hasRule(rule.DiscardedContent) {
+		if change.Proposer = p.Proposer; isPolicyKind(p.Kind) {
+			content = l.store.LoadProposal(b, p.ID).Content
+		}
+	}
+	l.store.Set(l.makeDiscardedChangeKey(b, change.ID), record.AppendDiscardedChange(nil, change, content))
+}
+
+func isPolicyKind(kind api.ChangeKind) bool {
+	return kind == api.ChangeBusinessPolicy || kind == api.ChangeWalletPolicy
+}
+
+// forgetDiscardedEdit takes a change that is pending or in effect. A withdrawal's record stays, because it blocks later votes.
+func (l *Ledger) forgetDiscardedEdit(b *state.Business, c *record.Change) {
+	if l.hasRule(rule.DiscardedContent) && isPolicyKind(c.Kind) && l.getDiscardReason(b, c.ID) != notDiscarded {
+		l.store.Delete(l.makeDiscardedChangeKey(b, c.ID))
+	}
 }
 
 func (l *Ledger) makeDiscardedChangeKey(b *state.Business, id api.Hash) []byte {
@@ -45,7 +62,7 @@ func (l *Ledger) makeDiscardedChangeKey(b *state.Business, id api.Hash) []byte {
 
 // getDiscardReason returns notDiscarded unless a pending change with id has ended without effect.
 func (l *Ledger) getDiscardReason(b *state.Business, id api.Hash) (reason api.DiscardReason) {
-	l.store.Decode(l.makeDiscardedChangeKey(b, id), func(d *codec.Decoder) { reason = record.ReadDiscardedChange(d, id).Reason })
+	l.store.Decode(l.makeDiscardedChangeKey(b, id), func(d *codec.Decoder) { reason = record.ReadDiscardedChange(d, id, false).Reason })
 	return reason
 }
 
@@ -96,6 +113,7 @@ func (l *Ledger) voteForChange(b *state.Business, c *record.Change, request *log
 			return answer{problem: problem}
 		}
 		l.removeProposals(b, api.DiscardExpired, func(p *record.Proposal) bool { return p.ID == c.ID })
+		l.forgetDiscardedEdit(b, c)
 		index, b.Proposals = len(b.Proposals), append(b.Proposals, summary)
 		l.store.SaveAdminState(b)
 	} else if startsDelay {
@@ -119,6 +137,7 @@ func (l *Ledger) acceptChange(b *state.Business, c *record.Change, request *logf
 	}
 	l.recordEdit(b, c, request)
 	l.commitChange(b, c)
+	l.forgetDiscardedEdit(b, c)
 	return answer{business: b}
 }
 

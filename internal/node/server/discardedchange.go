@@ -11,3 +11,8 @@ func prepareListDiscardedChanges(_ *call, q *queryParser) (reader, error) {
 	cursor, limit := q.takeText("cursor"), q.takeLimit()
 	return reader{list: func(l *query.Lister) (any, error) { return l.ListDiscardedChanges(cursor, limit) }}, nil
 }
+
+func prepareListRepeatedFreezes(_ *call, q *queryParser) (reader, error) {
+	cursor, limit := q.takeText("cursor"), q.takeLimit()
+	return reader{list: func(l *query.Lister) (any, error) { return l.ListRepeatedFreezes(cursor, limit) }}, nil
+}

@@ -129,6 +129,7 @@ func (f *fixture) exerciseAdministration() {
 	f.expect(404, admin, "GET", discardedPath, nil)
 	f.expect(200, secondAdmin, "PUT", walletPath+"/policy", newWalletPolicy(3))
 	f.expect(200, admin, "GET", businessPath+"/discarded-changes", nil, `"reason":"superseded"`)
+	f.expect(200, admin, "GET", businessPath+"/repeated-freezes", nil, `"items":[`)
 	f.expect(200, admin, "GET", discardedPath, nil, `"reason":"superseded","version":3`)
 	f.expect(200, admin, "POST", walletPath+"/freeze", nil, `"frozen":true`)
 	f.expect(200, admin, "POST", businessPath+"/freeze", nil, `"frozen":true`)

@@ -82,6 +82,7 @@ var routes = [...]route{
 	{method: "GET", path: businessPath + "/changes", prepareRead: prepareListChanges, isList: true},
 	{method: "GET", path: businessPath + "/discarded-change", prepareRead: prepareGetDiscardedChange, isList: true},
 	{method: "GET", path: businessPath + "/discarded-changes", prepareRead: prepareListDiscardedChanges, isList: true},
+	{method: "GET", path: businessPath + "/repeated-freezes", prepareRead: prepareListRepeatedFreezes, isList: true},
 	{method: "GET", path: businessPath + "/unreconciled", prepareRead: prepareListUnreconciled, isList: true},
 	{method: "GET", path: businessPath + "/history", prepareRead: prepareListHistory, isList: true},
 	{method: "GET", path: businessPath + "/events", prepareRead: prepareListEvents, isList: true, isFeed: true},

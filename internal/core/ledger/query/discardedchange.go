@@ -31,7 +31,7 @@ func (r *Lister) GetDiscardedChange(idPrefix string) (change *api.DiscardedChang
 	}
 	r.store.Scan(r.store.MakeBusinessKey(state.PrefixDiscardedChange, b.Number), firstID, false, func(key, value []byte) bool {
 		if id := api.Hash(key[len(key)-len(firstID):]); hasPrefix(id) {
-			r.store.DecodeValue(key, value, func(d *codec.Decoder) { change = record.ReadDiscardedChange(d, id) })
+			r.store.DecodeValue(key, value, func(d *codec.Decoder) { change = record.ReadDiscardedChange(d, id, true) })
 		}
 		return false
 	})
@@ -60,7 +60,7 @@ func (r *Lister) ListDiscardedChanges(cursor string, limit int) (page api.Page[a
 	expiredCount := len(changes)
 	r.store.Scan(r.store.MakeBusinessKey(state.PrefixDiscardedChange, b.Number), firstID[:], false, func(key, value []byte) bool {
 		id := api.Hash(key[len(key)-len(firstID):])
-		return r.store.DecodeValue(key, value, func(d *codec.Decoder) { changes = append(changes, *record.ReadDiscardedChange(d, id)) }) &&
+		return r.store.DecodeValue(key, value, func(d *codec.Decoder) { changes = append(changes, *record.ReadDiscardedChange(d, id, false)) }) &&
 			len(changes)-expiredCount <= limit
 	})
 	// If an ID was discarded twice, the stable sort puts the later, expired proposal first.

@@ -238,6 +238,9 @@ func (r *Lister) ListChanges(cursor string, limit int) (page api.Page[api.Change
 		}
 		c := r.store.LoadProposal(b, p.ID)
 		change := r.store.DescribeProposal(c, &p)
+		if !b.Policy.IsAdmin(p.Proposer) {
+			change.RemovedProposer = p.Proposer
+		}
 		if change.Rotation != nil {
 			check := r.store.CheckRotatedWallets(r.caller, b, change.Rotation, r.readWallet)
 			change.IsObsolete = check.Problem != nil || check.IsInEffect

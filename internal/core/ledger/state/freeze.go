@@ -2,6 +2,7 @@ package state
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -10,6 +11,11 @@ import (
 // MakeFreezeRenewalKey returns the key for a wallet's policy, or for b's if walletID is empty.
 func (s *Store) MakeFreezeRenewalKey(b *Business, walletID string) []byte {
 	return s.CopyIndexKey(MakeWalletIndexKey(PrefixFreezeRenewal, WalletKey{BusinessNumber: b.Number, ID: walletID}, ""))
+}
+
+// MakeRepeatedFreezeKey has one key for each admin, so that a stolen key can neither hide another's freeze nor fill the disk.
+func (s *Store) MakeRepeatedFreezeKey(b *Business, walletID string, admin api.Key) []byte {
+	return slices.Concat(s.MakeBusinessKey(PrefixRepeatedFreeze, b.Number), []byte(walletID), []byte{0}, admin[:])
 }
 
 // LoadFreezeID identifies the latest freeze of a frozen wallet, or of b if walletID is empty.

@@ -42,6 +42,7 @@ const (
 	PrefixAcknowledgement  = 'V' // the receipt leaf of an admin request that took effect: nothing
 	PrefixRejection        = 'J' // hash of a rejected request, or of an interval of them: rejection
 	PrefixFreezeRenewal    = 'Z' // hash of business and of a wallet ID or nothing: FreezeRenewal
+	PrefixRepeatedFreeze   = '_' // business, wallet ID or nothing, a zero byte, admin: log time
 	PrefixChangeBytes      = 'Y' // hash of business and of a key, a signature or nothing: policy.DayTotal
 
 	prefixDeniedPayees = 'f' // nothing: the revision of the denied payees; index: that page of them, unless it is empty

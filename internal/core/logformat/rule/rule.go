@@ -239,6 +239,10 @@ const (
 	WithdrawalDelays Rule = 6
 	// The request kind SendWalletBatch is known.
 	WalletBatches Rule = 6
+	// Each admin's latest freeze of a frozen target is stored.
+	RepeatedFreezes Rule = 6
+	// A discarded change keeps its proposer and a small policy. A discarded edit is forgotten when it is sent again.
+	DiscardedContent Rule = 6
 	// A reconciliation's lines have offsets, which replace those of their request IDs. Nothing else counts, and the last part names
 	// the hash of the payments that were open or reported. After a later edit, the unfreeze needs another list.
 	Offsets Rule = 6
