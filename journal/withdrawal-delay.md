@@ -15,6 +15,14 @@ The first plan delayed only withdrawals and the loosening of the two new keys. L
 | Remove the other admins, break their passkeys, merge them into one person or raise the quorum, so that nobody can cancel or sweep. | Every such edit waits. |
 | Withdraw a little to a listed address, with a huge `max_fee`. | A raised `max_fee` waits. |
 
+A review found three more, each of which took effect at once:
+
+| Way | Rule |
+| --- | --- |
+| Empty `withdrawal_payees`, which looked like a tightening. The other admins' sweep then waits, and the stolen key cancels it. | Removing a payee waits. Only admins withdraw, so a payee that has gone bad needs no haste. |
+| Remove the reader that sends the webhooks, so that nobody sees the delay start. | Removing a reader waits, unless it is an admin too. The cost is that a leaked reader's key reads for one more delay. |
+| Give a wallet an explicit fee cap, which exempts it from the business's, or a huge limit for one payment. An agent then spends all its SOL on the rent of accounts that the thief closes. | Such a wallet edit waits. Other wallet edits and creations still do not. |
+
 Delaying every removal of an admin would let a stolen key cancel its own removal for ever, with a freeze. Options:
 
 - A majority of the admins removes at once. With a quorum of 2 of 5, the stolen key could still discard the two votes before the third
@@ -23,8 +31,8 @@ Delaying every removal of an admin would let a stolen key cancel its own removal
 - **Two people remove at once, if the edit changes nothing else that waits.** One stolen key removes nobody. Two can remove the others,
   but only original keys remain, whose owners still have copies and can cancel.
 
-Not covered: a key under a quorum of 1 can remove a reader, such as the key of the webhooks' sender, at once. A business without caps of its own
-can be emptied through an agent.
+Not covered: a business without caps of its own can be emptied through an agent. Many small withdrawals to a listed address burn the
+wallets' SOL and ETH in default fees. A stolen key can close wallets, and can keep cancelling the other admins' changes.
 
 ## How it waits
 

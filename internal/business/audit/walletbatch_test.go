@@ -48,11 +48,19 @@ func TestVerifyChecksTheWithdrawalDelay(t *testing.T) {
 	v := verifier{}
 	document := &api.BusinessPolicy{Version: 1, Admins: []api.Key{first, second}, AdminQuorum: 2, WithdrawalDelaySeconds: 3600}
 	must(0, v.policies.business.add(policy.NewBusiness(document), 1, 0))
+	v.policies.wallets = map[string]*walletHistory{walletID: {}}
+	must(0, v.policies.wallets[walletID].versions.add(policy.NewWallet(&api.WalletPolicy{Version: 1}), 1, 0))
 	calls := []logformat.SignedCall{{Key: first, Timestamp: now.Add(-time.Hour).UnixMilli()}, {Key: second, Timestamp: now.UnixMilli()}}
 	for elapsed, isValid := range map[time.Duration]bool{time.Hour - api.MaxClockSkew: true, time.Hour - api.MaxClockSkew - time.Millisecond: false} {
-		err := v.checkDelay(calls, &api.Change{Withdrawal: &api.Withdrawal{Payee: payee}, Time: now.Add(elapsed)})
-		if (err == nil) != isValid {
-			t.Errorf("the error after %s is %v", elapsed, err)
+		for _, change := range []api.Change{
+			{Withdrawal: &api.Withdrawal{Payee: payee}},
+			{Wallet: walletID, WalletPolicy: &api.WalletPolicy{DailyFeeCapWei: new(uint64(1))}},
+			{Wallet: walletID, WalletPolicy: &api.WalletPolicy{MaxFeeWei: new(uint64(policy.DefaultMaxFeeWei + 1))}},
+		} {
+			change.Time = now.Add(elapsed)
+			if err := v.checkDelay(calls, &change); (err == nil) != isValid {
+				t.Errorf("the error of %+v after %s is %v", change, elapsed, err)
+			}
 		}
 	}
 }

@@ -32,7 +32,11 @@ func (v *verifier) checkDelay(calls []logformat.SignedCall, change *api.Change) 
 		return nil
 	}
 	votes := record.SelectVotes(slices.Clone(calls), business, business.IsAdmin)
-	if !business.DelaysChange(change, len(votes)) {
+	var wallet *policy.Wallet
+	if history := v.policies.wallets[change.Wallet]; history != nil {
+		wallet = history.versions.getCurrent()
+	}
+	if !business.DelaysChange(change, wallet, len(votes)) {
 		return nil
 	}
 	latestTimestamp := change.Time.Add(api.MaxClockSkew).UnixMilli() - business.GetWithdrawalDelay()

@@ -8,7 +8,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/core/logformat/rule"
-	"github.com/cuvane/cuvane/internal/core/policy"
 )
 
 // checkPasskey returns a problem if a passkey has signed request, and only a key file may.
@@ -24,11 +23,7 @@ func (l *Ledger) checkPasskey(request *logformat.Request) *api.Problem {
 	if !b.Policy.IsAdmin(request.Key) { // The check of its role answers, and reveals nothing of the policy.
 		return nil
 	}
-	var wallet *policy.Wallet
-	if w := l.store.LoadWallet(b, request.Wallet); w != nil {
-		wallet = w.Policy
-	}
-	if err := record.CheckPasskeyScope(request, b.Policy, wallet, l.hasRule(rule.PasskeyAddsNoAgent)); err != nil {
+	if err := record.CheckPasskeyScope(request, b.Policy, l.loadWalletPolicy(b, request.Wallet), l.hasRule(rule.PasskeyAddsNoAgent)); err != nil {
 		return api.NewProblem(api.ProblemForbidden, "%v", err)
 	}
 	return nil

@@ -108,6 +108,7 @@ func TestEditsThatAvoidTheDelayWait(t *testing.T) {
 		"no delay":           removeDelay,
 		"shorter delay":      func(p *api.BusinessPolicy) { p.WithdrawalDelaySeconds-- },
 		"other payee":        func(p *api.BusinessPolicy) { p.WithdrawalPayees = []api.Address{newPayee(9)} },
+		"added payee":        func(p *api.BusinessPolicy) { p.WithdrawalPayees = []api.Address{safePayee, newPayee(9)} },
 		"higher daily cap":   func(p *api.BusinessPolicy) { p.DailyCap = new(api.Dollar + 1) },
 		"no monthly cap":     func(p *api.BusinessPolicy) { p.MonthlyCap = nil },
 		"replaced admin":     func(p *api.BusinessPolicy) { p.Admins = listKeys(admin1, admin2, agent1) },
@@ -125,7 +126,7 @@ func TestEditsThatAvoidTheDelayWait(t *testing.T) {
 	}
 	f, removeAdmin := newDelayFixture(t), func(p *api.BusinessPolicy) { p.Admins = listKeys(admin1, admin2) }
 	f.expect(f.voteForEdit(admin1, func(p *api.BusinessPolicy) {
-		p.WithdrawalDelaySeconds, p.WithdrawalPayees, p.DailyCap = p.WithdrawalDelaySeconds+1, nil, new(api.Amount(1))
+		p.WithdrawalDelaySeconds, p.DailyCap = p.WithdrawalDelaySeconds+1, new(api.Amount(1))
 		p.Admins, p.Approvers = listKeys(admin3, admin2, admin1), listKeys(approver1)
 	}), "ok")
 	f.expectDelay(f.voteForEdit(admin1, removeAdmin), testDelay+time.Second)
@@ -188,4 +189,65 @@ func TestInvalidDelaysAreRejected(t *testing.T) {
 	f := newFixture(t)
 	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.WithdrawalPayees = []api.Address{safePayee} }), "invalid_request")
 	f.expect(f.editBusiness(func(p *api.BusinessPolicy) { p.WithdrawalDelaySeconds = uint32(api.MaxWithdrawalDelay/time.Second) + 1 }), "invalid_request")
+}
+
+func TestStolenKeyCannotStopTheSweepOrTheWebhooks(t *testing.T) {
+	for name, edit := range map[string]func(*api.BusinessPolicy){
+		"no withdrawal payee": func(p *api.BusinessPolicy) { p.WithdrawalPayees = nil },
+		"no reader":           func(p *api.BusinessPolicy) { p.Readers = listKeys(admin3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDelayFixture(t)
+			f.expect(f.voteForEdit(admin1, func(p *api.BusinessPolicy) { p.Readers = listKeys(agent2, admin3) }), "ok")
+			f.expectDelay(f.voteForEdit(admin1, edit), testDelay)
+			f.expectDelay(f.voteForEdit(admin2, edit), testDelay)
+			f.advance(testDelay)
+			f.expect(f.voteForEdit(admin1, edit), "ok")
+		})
+	}
+	f := newDelayFixture(t)
+	f.expect(f.voteForEdit(admin1, func(p *api.BusinessPolicy) { p.Readers = listKeys(admin3) }), "ok")
+	removeAdmin := func(p *api.BusinessPolicy) { p.Admins, p.Readers = listKeys(admin1, admin2), nil }
+	f.expect(f.voteForEdit(admin1, removeAdmin), "pending")
+	f.expect(f.voteForEdit(admin2, removeAdmin), "ok")
+}
+
+func (f *fixture) voteForWalletEdit(edit func(*api.WalletPolicy)) Outcome {
+	document := must(f.GetWallet(admin1.key, "acme", "w", f.now)).Policy
+	document.Version++
+	edit(&document)
+	return f.call(admin1, "PUT", fmt.Sprint("/wallets/w/policy?policy_schema=", api.PolicySchemaVersion), document)
+}
+
+func TestRaisedFeeLimitsOfAWalletWait(t *testing.T) {
+	f := newDelayFixture(t)
+	f.expect(f.voteForWalletEdit(func(p *api.WalletPolicy) { p.MaxFeeLamports = new(uint64(policy.DefaultWithdrawalFeeLamports)) }), "ok")
+	for _, raise := range []func(*api.WalletPolicy){
+		func(p *api.WalletPolicy) { p.MaxFeeLamports = new(*p.MaxFeeLamports + 1) },
+		func(p *api.WalletPolicy) { p.DailyFeeCapWei = new(uint64(0)) },
+		func(p *api.WalletPolicy) { p.DailyFeeCapLamports, p.DailyFeeCapWei = new(uint64(1e9)), nil },
+		func(p *api.WalletPolicy) { p.DailyFeeCapLamports = new(uint64(1e9 + 1)) },
+	} {
+		f.expectDelay(f.voteForWalletEdit(raise), testDelay)
+		f.advance(testDelay)
+		f.expect(f.voteForWalletEdit(raise), "ok")
+		f.expect(f.voteForWalletEdit(func(p *api.WalletPolicy) { p.DailyCap++ }), "ok")
+	}
+	f.expect(f.voteForWalletEdit(func(p *api.WalletPolicy) { p.DailyFeeCapLamports = new(uint64(1)) }), "ok")
+	f.expect(f.voteForWalletEdit(func(p *api.WalletPolicy) { p.DailyFeeCapLamports, p.MaxFeeLamports = nil, nil }), "ok")
+}
+
+func TestEachFreezeOfTheBusinessEndsTheDelayOfAWalletEdit(t *testing.T) {
+	for _, freeze := range []func(*fixture) Outcome{
+		func(f *fixture) Outcome { return f.call(admin3, "POST", "/freeze", nil) },
+		func(f *fixture) Outcome {
+			return f.voteForEdit(admin3, func(p *api.BusinessPolicy) { p.Frozen = true })
+		},
+	} {
+		f, raise := newDelayFixture(t), func(p *api.WalletPolicy) { p.DailyFeeCapLamports = new(uint64(1e9)) }
+		f.expectDelay(f.voteForWalletEdit(raise), testDelay)
+		f.advance(testDelay)
+		f.expect(freeze(f), "ok")
+		f.expectDelay(f.voteForWalletEdit(raise), testDelay)
+	}
 }

@@ -11,7 +11,8 @@ import (
 )
 
 // The withdrawal delay keeps a stolen admin key from emptying a business at once. It holds each change that moves money to a new
-// address, lifts the business's caps, or would keep the other admins from stopping those. journal/withdrawal-delay.md has the design.
+// address, lifts the business's caps, or would keep the other admins from seeing or stopping those.
+// journal/withdrawal-delay.md has the design.
 
 // minRemovalVoters is the number of people who remove admins without the delay, so that a stolen key cannot cancel its own removal.
 const minRemovalVoters = 2
@@ -20,7 +21,8 @@ const minRemovalVoters = 2
 func (b *Business) GetWithdrawalDelay() int64 { return int64(b.WithdrawalDelaySeconds) * 1000 }
 
 // DelaysChange reports whether change waits for the withdrawal delay after voterCount people have voted for it.
-func (b *Business) DelaysChange(change *api.Change, voterCount int) bool {
+// wallet is the policy in force of the wallet that change names, or nil.
+func (b *Business) DelaysChange(change *api.Change, wallet *Wallet, voterCount int) bool {
 	switch {
 	case b.WithdrawalDelaySeconds == 0:
 	case change.Withdrawal != nil:
@@ -30,8 +32,28 @@ func (b *Business) DelaysChange(change *api.Change, voterCount int) bool {
 		return slices.ContainsFunc(change.Batch.Withdrawals, func(item api.BatchWithdrawal) bool { return b.delaysWithdrawal(&item.Withdrawal) })
 	case change.BusinessPolicy != nil:
 		return b.delaysEdit(change.BusinessPolicy, voterCount)
+	case change.WalletPolicy != nil && wallet != nil:
+		return raisesFeeLimits(&wallet.WalletPolicy, change.WalletPolicy)
 	}
 	return false
+}
+
+// raisesFeeLimits reports whether next lets an agent spend SOL or ETH beyond the business's caps. Those do not count the fees of a
+// wallet with an explicit fee cap, and their allowance grows with its limit for one payment. A new wallet holds neither coin.
+func raisesFeeLimits(current, next *api.WalletPolicy) bool {
+	// Even the other chain's key exempts a wallet, which then has a default cap to itself.
+	loosens := func(next, current *uint64) bool {
+		return (next == nil) != (current == nil) || next != nil && *next > *current
+	}
+	exceeds := func(next, current *uint64, floor uint64) bool {
+		return getOrDefault(next, 0) > max(getOrDefault(current, 0), floor)
+	}
+	//guard:reject I1 ledger.TestRaisedFeeLimitsOfAWalletWait audit.TestVerifyChecksTheWithdrawalDelay
+	if SetsFeeCap(next) && (loosens(next.DailyFeeCapLamports, current.DailyFeeCapLamports) || loosens(next.DailyFeeCapWei, current.DailyFeeCapWei)) {
+		return true
+	}
+	//guard:reject I1 ledger.TestRaisedFeeLimitsOfAWalletWait audit.TestVerifyChecksTheWithdrawalDelay
+	return exceeds(next.MaxFeeLamports, current.MaxFeeLamports, DefaultWithdrawalFeeLamports) || exceeds(next.MaxFeeWei, current.MaxFeeWei, DefaultMaxFeeWei)
 }
 
 // delaysWithdrawal also holds a raised fee, which could go to a block's builder instead of the payee.
@@ -42,14 +64,23 @@ func (b *Business) delaysWithdrawal(withdrawal *api.Withdrawal) bool {
 
 func (b *Business) delaysEdit(next *api.BusinessPolicy, voterCount int) bool {
 	isRaised := func(current, next *api.Amount) bool { return current != nil && (next == nil || *next > *current) }
-	addsPayee := slices.ContainsFunc(next.WithdrawalPayees, func(payee api.Address) bool { return !slices.Contains(b.WithdrawalPayees, payee) })
+	addsPayee := !containsAll(b.WithdrawalPayees, next.WithdrawalPayees)
 	//guard:reject I1 ledger.TestEditsThatAvoidTheDelayWait
 	if next.WithdrawalDelaySeconds < b.WithdrawalDelaySeconds || addsPayee || isRaised(b.DailyCap, next.DailyCap) || isRaised(b.MonthlyCap, next.MonthlyCap) {
+		return true
+	}
+	// The other admins sweep to a listed payee, and learn of a change from a reader's webhooks. An admin's key has the rule below.
+	//guard:reject I1 ledger.TestStolenKeyCannotStopTheSweepOrTheWebhooks
+	if !containsAll(next.WithdrawalPayees, b.WithdrawalPayees) || !containsAll(slices.Concat(next.Readers, b.Admins), b.Readers) {
 		return true
 	}
 	isSubset, isEqual := b.compareAdmins(next)
 	//guard:reject I1 ledger.TestEditsThatAvoidTheDelayWait
 	return !isSubset || !isEqual && voterCount < minRemovalVoters
+}
+
+func containsAll[T comparable](list, items []T) bool {
+	return !slices.ContainsFunc(items, func(item T) bool { return !slices.Contains(list, item) })
 }
 
 // RestartsDelays reports whether the changes that wait under b must wait anew under next.
