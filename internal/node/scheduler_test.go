@@ -73,11 +73,11 @@ func TestEveryQueuedTaskRunsOnce(t *testing.T) {
 func TestBlockedTasksDoNotStopLaterOnes(t *testing.T) {
 	s, _, _ := startTestScheduler(t, func() {})
 	for range s.workers.coreCount + 2 {
-		s.workers.push(func() { <-s.stopped })
+		s.workers.push(taskBatch, func() { <-s.stopped })
 	}
 	var finished sync.WaitGroup
 	finished.Add(1)
-	s.workers.push(finished.Done)
+	s.workers.push(taskBatch, finished.Done)
 	waitForGroup(t, "the later task has run", &finished)
 }
 
@@ -142,13 +142,12 @@ func TestQueueYieldsAfterTheItemsOfItsTurn(t *testing.T) {
 		queue.Push(item)
 	}
 	hasRun := false
-	s.workers.push(func() { hasRun = true })
-	for range batchCount + 1 {
+	s.workers.push(taskBatch, func() { hasRun = true })
+	for range 2*batchCount + 1 { // A flush follows each batch.
 		s.workers.mutex.Lock()
-		task := s.workers.tasks[0]
-		s.workers.tasks = s.workers.tasks[1:]
+		run := s.workers.tasks.take(time.Now())
 		s.workers.mutex.Unlock()
-		task.run()
+		run()
 	}
 	if !hasRun {
 		t.Errorf("a task that was queued behind %d batches has not run after them", batchCount)
