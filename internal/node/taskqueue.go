@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// maxPassingCount is the number of steps that may start before each waiting batch.
-const maxPassingCount = 8
+// stepWeight is how many times the wait of a step counts against that of a batch. Steps that never waited would cost a
+// saturated node a tenth of its rate, because each would take less input (journal/waits-on-many-machines.md).
+const stepWeight = 4
 
 // taskKind decides a task's position in a taskQueue.
 type taskKind uint8
@@ -29,8 +30,6 @@ type queuedTask struct {
 // taskQueue orders the tasks of a workerPool. It is not safe for concurrent use.
 type taskQueue struct {
 	steps, batches []queuedTask
-	// passingCount is the number of steps that have started ahead of the first batch.
-	passingCount int
 	// turnQueuedAt is when the latest batch that is no continuation was queued.
 	turnQueuedAt time.Time
 	// These describe the batches that have started since the last measureBatchDelay.
@@ -61,12 +60,12 @@ func (q *taskQueue) isOverdue(now time.Time) bool {
 
 // take requires a queue that is not empty.
 func (q *taskQueue) take(now time.Time) (run func()) {
-	if len(q.batches) == 0 || len(q.steps) > 0 && q.passingCount < maxPassingCount {
-		run, q.passingCount = q.steps[0].run, q.passingCount+min(len(q.batches), 1)
+	if len(q.batches) == 0 || len(q.steps) > 0 && stepWeight*now.Sub(q.steps[0].queuedAt) >= now.Sub(q.batches[0].queuedAt) {
+		run = q.steps[0].run
 		q.steps = slices.Delete(q.steps, 0, 1)
 		return run
 	}
-	run, q.turnQueuedAt, q.passingCount = q.batches[0].run, q.batches[0].queuedAt, 0
+	run, q.turnQueuedAt = q.batches[0].run, q.batches[0].queuedAt
 	q.batches = slices.Delete(q.batches, 0, 1)
 	q.delaySum, q.delayCount = q.delaySum+now.Sub(q.turnQueuedAt), q.delayCount+1
 	return run

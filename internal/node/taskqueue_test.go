@@ -1,33 +1,20 @@
 package node
 
 import (
-	"strings"
 	"testing"
 	"time"
 )
 
-func TestStepsPassBatchesWithoutStarvingThem(t *testing.T) {
-	var queue taskQueue
-	var order strings.Builder
-	now := time.Now()
-	pushTasks := func(kind taskKind, name string, count int) {
-		for range count {
-			queue.push(kind, func() { order.WriteString(name) }, now)
+func TestStepPassesABatchAfterAFractionOfItsWait(t *testing.T) {
+	start := time.Now()
+	for batchWait, expected := range map[time.Duration]string{(stepWeight - 1) * time.Millisecond: "step", (stepWeight + 1) * time.Millisecond: "batch"} {
+		var queue taskQueue
+		var first string
+		queue.push(taskBatch, func() { first = "batch" }, start.Add(-batchWait))
+		queue.push(taskStep, func() { first = "step" }, start.Add(-time.Millisecond))
+		if queue.take(start)(); first != expected {
+			t.Errorf("after the batch has waited %v, the %s ran first", batchWait, first)
 		}
-	}
-	runTasks := func() {
-		for !queue.isEmpty() {
-			queue.take(now)()
-		}
-	}
-	pushTasks(taskStep, "", maxPassingCount) // These pass no batch, and so must not count.
-	runTasks()
-	pushTasks(taskBatch, "b", 2)
-	pushTasks(taskContinuation, "c", 1)
-	pushTasks(taskStep, "s", maxPassingCount+1)
-	runTasks()
-	if expected := strings.Repeat("s", maxPassingCount) + "csbb"; order.String() != expected {
-		t.Errorf("the tasks ran in the order %s, expected %s", order.String(), expected)
 	}
 }
 
