@@ -74,7 +74,7 @@ func (s *scheduler) setQueues(queues shard.Queues) {
 
 // ScheduleShard implements shard.Driver.
 func (s *scheduler) ScheduleShard(scheduled *shard.Shard) {
-	s.workers.push(taskStep, func() {
+	s.workers.push(func() {
 		if err := scheduled.Run(); err != nil {
 			s.fail(err)
 		}
@@ -85,9 +85,9 @@ func (s *scheduler) ScheduleShard(scheduled *shard.Shard) {
 // ScheduleBlock implements shard.Driver.
 func (s *scheduler) ScheduleBlock(interval time.Duration) {
 	if interval == 0 {
-		s.workers.push(taskBatch, s.cutBlock)
+		s.workers.push(s.cutBlock)
 	} else {
-		time.AfterFunc(computeDelayToMultiple(interval), func() { s.workers.push(taskBatch, s.cutBlock) })
+		time.AfterFunc(computeDelayToMultiple(interval), func() { s.workers.push(s.cutBlock) })
 	}
 }
 
@@ -101,9 +101,6 @@ func (s *scheduler) MeasureCPU() placement.CPUSample {
 	return s.cpuMeter.measureCPU(now, readCPUTime(), s.workers.measureUtilization(now))
 }
 
-// MeasureBatchDelay implements shard.Driver.
-func (s *scheduler) MeasureBatchDelay() time.Duration { return s.workers.measureBatchDelay() }
-
 // HandleLeaderChange implements shard.Driver.
 func (s *scheduler) HandleLeaderChange() { s.routeCalls() }
 
@@ -114,7 +111,7 @@ func (s *scheduler) ScheduleWork() {
 	}
 	for _, queue := range s.foreground {
 		if queue.tryMarkScheduled() {
-			s.workers.push(taskBatch, queue.runBatch)
+			s.workers.push(queue.runBatch)
 		}
 	}
 	s.wakeBackgroundWorkers()
@@ -125,15 +122,15 @@ func (s *scheduler) runBatch(queue *foregroundQueue) {
 		queue.turnCount = queue.Len()
 	}
 	process, count := queue.Take(maxBatchSize)
-	// Another core takes the rest of the turn at once. Later items wait behind the other batches, or a queue
-	// that never empties would keep those from running.
-	kind := taskBatch
+	// Another core takes the rest of the turn at once. Later items wait behind the other tasks, or a queue
+	// that never empties would keep the shards and the flush from running.
+	push := s.workers.push
 	if queue.turnCount = min(queue.turnCount-max(count, 1), queue.Len()); queue.turnCount > 0 {
-		kind = taskContinuation
+		push = s.workers.pushOverdue
 	}
 	queue.isScheduled.Store(false)
 	if queue.tryMarkScheduled() {
-		s.workers.push(kind, queue.runBatch)
+		push(queue.runBatch)
 	}
 	if count > 0 {
 		process()
@@ -141,10 +138,10 @@ func (s *scheduler) runBatch(queue *foregroundQueue) {
 	}
 }
 
-// scheduleFlush lets the steps that are queued now share one write to each peer, and one sync.
+// scheduleFlush lets the tasks that are queued now share one write to each peer, and one sync.
 func (s *scheduler) scheduleFlush() {
 	if !s.isFlushQueued.Load() && s.isFlushQueued.CompareAndSwap(false, true) {
-		s.workers.push(taskStep, func() {
+		s.workers.push(func() {
 			s.isFlushQueued.Store(false)
 			s.flush()
 		})

@@ -73,11 +73,11 @@ func TestEveryQueuedTaskRunsOnce(t *testing.T) {
 func TestBlockedTasksDoNotStopLaterOnes(t *testing.T) {
 	s, _, _ := startTestScheduler(t, func() {})
 	for range s.workers.coreCount + 2 {
-		s.workers.push(taskBatch, func() { <-s.stopped })
+		s.workers.push(func() { <-s.stopped })
 	}
 	var finished sync.WaitGroup
 	finished.Add(1)
-	s.workers.push(taskBatch, finished.Done)
+	s.workers.push(finished.Done)
 	waitForGroup(t, "the later task has run", &finished)
 }
 
@@ -142,12 +142,13 @@ func TestQueueYieldsAfterTheItemsOfItsTurn(t *testing.T) {
 		queue.Push(item)
 	}
 	hasRun := false
-	s.workers.push(taskBatch, func() { hasRun = true })
-	for range 2*batchCount + 1 { // A flush follows each batch.
+	s.workers.push(func() { hasRun = true })
+	for range batchCount + 1 {
 		s.workers.mutex.Lock()
-		run := s.workers.tasks.take(time.Now())
+		task := s.workers.tasks[0]
+		s.workers.tasks = s.workers.tasks[1:]
 		s.workers.mutex.Unlock()
-		run()
+		task.run()
 	}
 	if !hasRun {
 		t.Errorf("a task that was queued behind %d batches has not run after them", batchCount)

@@ -15,8 +15,8 @@ func TestRuntimeErrorOnASharedWorkerEndsNoNode(t *testing.T) {
 	const childVariable = "CUVANE_TEST_WORKER_PANIC"
 	if os.Getenv(childVariable) != "" {
 		pool, done := newWorkerPool(1), make(chan struct{})
-		pool.push(taskBatch, func() { _ = os.Args[len(os.Args)] })
-		pool.push(taskBatch, func() { close(done) })
+		pool.push(func() { _ = os.Args[len(os.Args)] })
+		pool.push(func() { close(done) })
 		pool.start()
 		<-done
 		return

@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,6 +17,11 @@ const (
 	maxBlockedWorkers   = 32
 )
 
+type queuedTask struct {
+	run      func()
+	queuedAt time.Time
+}
+
 type worker struct {
 	wakeup chan struct{}
 	// taskStartedAt is zero while the worker is idle.
@@ -24,7 +30,7 @@ type worker struct {
 	hasLastCore bool
 }
 
-// workerPool runs the tasks of a taskQueue, at once on half of the cores, and on as many further ones as keep their wait
+// workerPool runs tasks in order of arrival, at once on half of the cores, and on as many further ones as keep their wait
 // below maxQueueDelay. The goroutines are long-lived and keep their grown stacks.
 type workerPool struct {
 	coreCount int
@@ -33,7 +39,7 @@ type workerPool struct {
 
 	// mutex guards the fields below, and those of the workers.
 	mutex   sync.Mutex
-	tasks   taskQueue
+	tasks   []queuedTask
 	workers []*worker
 	// idle is a stack, so that the next worker is the one most likely to be in a CPU cache.
 	idle []*worker
@@ -90,27 +96,30 @@ func (p *workerPool) measureUtilization(now time.Time) float64 {
 	return utilization
 }
 
-func (p *workerPool) push(kind taskKind, run func()) {
+// push queues run behind all other tasks.
+func (p *workerPool) push(run func()) {
 	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.tasks.push(kind, run, now)
+	p.tasks = append(p.tasks, queuedTask{run, now})
 	p.adjustWorkers(now)
 }
 
-// measureBatchDelay is taskQueue.measureBatchDelay.
-func (p *workerPool) measureBatchDelay() time.Duration {
+// pushOverdue queues run ahead of all other tasks, as if it had waited for maxQueueDelay.
+func (p *workerPool) pushOverdue(run func()) {
+	now := time.Now()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.tasks.measureBatchDelay(time.Now())
+	p.tasks = slices.Insert(p.tasks, 0, queuedTask{run, now.Add(-maxQueueDelay)})
+	p.adjustWorkers(now)
 }
 
 // adjustWorkers wakes a worker if the oldest task needs one. The caller holds mutex.
 func (p *workerPool) adjustWorkers(now time.Time) {
-	if p.tasks.isEmpty() || p.waking != nil || !p.isStarted {
+	if len(p.tasks) == 0 || p.waking != nil || !p.isStarted {
 		return
 	}
-	isOverdue := p.tasks.isOverdue(now)
+	isOverdue := now.Sub(p.tasks[0].queuedAt) >= maxQueueDelay
 	if 2*p.countActiveWorkers() < p.coreCount || isOverdue && p.countBusyCores(now) < p.coreCount {
 		p.accountBusyTime(now)
 		p.wakeWorker()
@@ -162,9 +171,9 @@ func (p *workerPool) takeTask(w *worker) func() {
 		if p.waking == w {
 			p.waking = nil
 		}
-		if !p.tasks.isEmpty() {
-			w.taskStartedAt = time.Now()
-			run := p.tasks.take(w.taskStartedAt)
+		if len(p.tasks) > 0 {
+			run := p.tasks[0].run
+			p.tasks, w.taskStartedAt = slices.Delete(p.tasks, 0, 1), time.Now()
 			p.adjustWorkers(w.taskStartedAt)
 			w.hasLastCore = p.countActiveWorkers() >= p.coreCount
 			return run

@@ -11,7 +11,7 @@ func startBlockedTasks(t *testing.T, pool *workerPool, taskCount int) {
 	var started sync.WaitGroup
 	for range taskCount {
 		started.Add(1)
-		pool.push(taskBatch, func() {
+		pool.push(func() {
 			started.Done()
 			<-t.Context().Done()
 		})
@@ -49,7 +49,7 @@ func TestHalfOfTheCoresTakeTasksAtOnce(t *testing.T) {
 		}
 		now := time.Now()
 		pool.mutex.Lock()
-		pool.tasks.push(taskBatch, func() {}, now)
+		pool.tasks = append(pool.tasks, queuedTask{func() {}, now})
 		pool.adjustWorkers(now)
 		hasWoken := pool.waking != nil
 		pool.mutex.Unlock()

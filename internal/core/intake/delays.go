@@ -7,7 +7,7 @@ const maxRoundTripInputRatio = 6
 
 // Delays are a node's recent measurements. The windows follow only Queue.
 type Delays struct {
-	// Queue is the mean time until a shard has processed an input or a batch has started, at this node or in the fastest quorum, whichever is longer.
+	// Queue is the mean time until a shard has processed an input, at this node or in the fastest quorum, whichever is longer.
 	Queue time.Duration
 	// RoundTrip is the lowest recent one to a quorum. It grows with the load.
 	RoundTrip time.Duration

@@ -76,8 +76,6 @@ type Driver interface {
 	ScheduleBlock(interval time.Duration)
 	// MeasureCPU describes the time since its last call.
 	MeasureCPU() placement.CPUSample
-	// MeasureBatchDelay returns the mean time for which the foreground Queues have waited since its last call.
-	MeasureBatchDelay() time.Duration
 	// HandleLeaderChange follows each change of Set.LocateLeader, or of Set.IsRefusingCalls.
 	HandleLeaderChange()
 }

@@ -77,7 +77,7 @@ func (s *Set) updateLatency(now time.Duration) {
 	meter.latestInput, meter.busyPercent = meanInput, uint8(100*cpu.Utilization)
 	meter.idleWriteDelay = intake.SubtractInputDelay(meter.writeDuration, max(s.GetInputDelay(), meanInput))
 	cpuDelay := meter.tickDelay.takeMean() + meanInput
-	s.resharingPacer.ObserveCPUDelay(now, max(cpuDelay, s.queueMeter.average))
+	s.resharingPacer.ObserveCPUDelay(now, cpuDelay)
 	roundTrip, hasQuorum := view.ComputeMeanQuorumRoundTrip(s.config.Self)
 	lossDelay := time.Duration(s.config.Network.MeasureLossRate() * float64(lossCost))
 	networkDelay := roundTrip + lossDelay

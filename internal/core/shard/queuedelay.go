@@ -15,12 +15,12 @@ const (
 	queueTickCount = 5
 )
 
-// queueMeter measures the time until a shard has processed an input, or the wait of a batch if that is longer. A pass counts once
-// more for each of its calls, or many idle shards would hide a saturated one.
+// queueMeter measures the time until a shard has processed an input. A pass counts once more for each of its calls, or many
+// idle shards would hide a saturated one.
 type queueMeter struct {
 	sum, weight atomic.Int64
-	// Only Set.Tick uses these. input is the mean of the latest tick in which a shard has run.
-	input, latest, average time.Duration
+	// Only Set.Tick uses these. latest is the mean of the latest tick in which a shard has run.
+	latest, average time.Duration
 }
 
 func (m *queueMeter) addSample(delay time.Duration, callCount int) {
@@ -29,17 +29,16 @@ func (m *queueMeter) addSample(delay time.Duration, callCount int) {
 }
 
 // tick bounds each sample, because one stall is no standing queue.
-func (m *queueMeter) tick(batchDelay time.Duration) {
+func (m *queueMeter) tick() {
 	if weight := m.weight.Swap(0); weight > 0 {
-		m.input = time.Duration(m.sum.Swap(0) / weight)
+		m.latest = min(time.Duration(m.sum.Swap(0)/weight), 4*intake.TargetQueueDelay)
 	}
-	m.latest = min(max(m.input, batchDelay), 4*intake.TargetQueueDelay)
 	m.average += (m.latest - m.average) / queueTickCount
 }
 
 // tickQueueDelay returns intake.Delays.Queue, and updates SpareCapacity.
 func (s *Set) tickQueueDelay() time.Duration {
-	s.queueMeter.tick(s.config.Driver.MeasureBatchDelay())
+	s.queueMeter.tick()
 	view := s.Peers.GetView()
 	self, own := s.config.Self, s.queueMeter.average
 	var quorumDelay time.Duration

@@ -293,9 +293,6 @@ func (p *process) MeasureCPU() placement.CPUSample {
 	return placement.CPUSample{CoreCount: 8, Utilization: min(p.passDelay.Seconds()/time.Millisecond.Seconds(), 1), LostShare: min(lostShare, 1)}
 }
 
-// MeasureBatchDelay implements shard.Driver.
-func (p *process) MeasureBatchDelay() time.Duration { return 0 }
-
 // HandleLeaderChange implements shard.Driver. A simulated client routes its own calls.
 func (p *process) HandleLeaderChange() {}
 
