@@ -11,8 +11,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/work"
 )
 
-// maxBatchSize bounds the signatures or shares in one task. Larger batches are no cheaper for each item.
-const maxBatchSize = 64
+const (
+	// maxBatchSize bounds the signatures or shares in one task. Larger batches are no cheaper for each item.
+	maxBatchSize = 64
+	// maxTurnSizePerCore bounds the items that a queue runs ahead of the other tasks. A replica that catches up has megabytes of
+	// entries to prepare, and its peers' fork checks wait for its shards meanwhile.
+	maxTurnSizePerCore = 8 * maxBatchSize
+)
 
 // scheduler drives a shard.Set with goroutines. There are three kinds of task: running a shard that
 // has input, processing a batch of a work queue, and flushing the output of the tasks before it. Each
@@ -119,7 +124,7 @@ func (s *scheduler) ScheduleWork() {
 
 func (s *scheduler) runBatch(queue *foregroundQueue) {
 	if queue.turnCount <= 0 {
-		queue.turnCount = queue.Len()
+		queue.turnCount = min(queue.Len(), maxTurnSizePerCore*s.workers.coreCount)
 	}
 	process, count := queue.Take(maxBatchSize)
 	// Another core takes the rest of the turn at once. Later items wait behind the other tasks, or a queue

@@ -144,13 +144,36 @@ func TestQueueYieldsAfterTheItemsOfItsTurn(t *testing.T) {
 	hasRun := false
 	s.workers.push(func() { hasRun = true })
 	for range batchCount + 1 {
-		s.workers.mutex.Lock()
-		task := s.workers.tasks[0]
-		s.workers.tasks = s.workers.tasks[1:]
-		s.workers.mutex.Unlock()
-		task.run()
+		runNextTask(s.workers)
 	}
 	if !hasRun {
 		t.Errorf("a task that was queued behind %d batches has not run after them", batchCount)
 	}
+}
+
+func TestLongBacklogYieldsBeforeItsEnd(t *testing.T) {
+	s := newScheduler(func() {}, nil)
+	queue := work.NewQueue(1<<30, s.ScheduleWork, func([]int) {})
+	s.setQueues(shard.Queues{Foreground: []work.Runner{queue}, Background: work.NewTaskQueue(1, s.ScheduleWork)})
+	turnSize := maxTurnSizePerCore * s.workers.coreCount
+	for item := range 3 * turnSize {
+		queue.Push(item)
+	}
+	remainingCount := -1
+	s.workers.push(func() { remainingCount = queue.Len() })
+	for remainingCount < 0 {
+		runNextTask(s.workers)
+	}
+	if remainingCount != 2*turnSize {
+		t.Errorf("the task behind the backlog ran with %d items left, expected %d", remainingCount, 2*turnSize)
+	}
+}
+
+// runNextTask stands for a worker of a pool that is not started.
+func runNextTask(pool *workerPool) {
+	pool.mutex.Lock()
+	task := pool.tasks[0]
+	pool.tasks = pool.tasks[1:]
+	pool.mutex.Unlock()
+	task.run()
 }
