@@ -8,10 +8,14 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 )
 
+// A round trip includes up to queuesPerEnd times the peerproto.NodeStatus.QueueDelay of each of its ends.
+const queuesPerEnd = 3
+
 func (p *Peer) recordRoundTrip(sample time.Duration) {
 	p.lastingRoundTrip = followMinimum(p.lastingRoundTrip, min(sample, maxLastingRoundTrip))
 	sample = min(sample, maxRoundTrip)
 	p.RoundTrip = followMinimum(cmp.Or(p.RoundTrip, sample), sample)
+	p.lowestRoundTrip = min(cmp.Or(p.lowestRoundTrip, sample), sample)
 	p.meanRoundTrip = cmp.Or(p.meanRoundTrip, sample)
 	p.meanRoundTrip += (sample - p.meanRoundTrip) / 4
 	p.latestRoundTrips = [2]time.Duration{p.latestRoundTrips[1], sample}
@@ -51,6 +55,23 @@ func (r roundTrips) getQuorum(self cluster.Operator) time.Duration {
 	r[self-1] = 0
 	slices.Sort(r[:])
 	return r[cluster.Threshold-1]
+}
+
+// computeQuorumDistance returns View.QuorumDistance. Under a lasting load even the lowest recent samples have waited in queues.
+func (v *View) computeQuorumDistance(self cluster.NodeID) time.Duration {
+	getQueueing := func(peer *Peer) time.Duration {
+		if peer == nil {
+			return 0
+		}
+		return queuesPerEnd * min(max(peer.Status.QueueDelay, 0), maxRoundTrip)
+	}
+	distances, ownQueueing := newRoundTrips(), getQueueing(v.GetPeer(self))
+	for i := range v.Peers {
+		if peer := &v.Peers[i]; peer.IsResponsive {
+			distances.add(peer.ID.Operator(), max(peer.lowestRoundTrip, peer.RoundTrip-ownQueueing-getQueueing(peer)))
+		}
+	}
+	return distances.getQuorum(self.Operator())
 }
 
 // computePeakRoundTrip returns View.PeakRoundTrip. It assumes that samples reach as far above their mean as below it.

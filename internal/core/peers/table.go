@@ -35,6 +35,8 @@ type Peer struct {
 	SilentTicks int
 
 	receivedAt, meanRoundTrip, meanLateness time.Duration
+	// lowestRoundTrip is the minimum of all samples of the connection.
+	lowestRoundTrip time.Duration
 	// latestRoundTrips holds the last two samples.
 	latestRoundTrips [2]time.Duration
 	// lastingRoundTrip is RoundTrip for samples up to maxLastingRoundTrip. It starts at zero, so it takes seconds to exceed that.
@@ -182,6 +184,7 @@ func (t *Table) Refresh() {
 		peer.IsResponsive = peer.isResponsiveAt(now, view.getMaxSilence())
 	}
 	view.clock = t.GetView().clock.update(now, t.self.Operator(), view.Peers)
+	view.QuorumDistance = view.computeQuorumDistance(t.self)
 	view.PeakRoundTrip = computePeakRoundTrip(view.Peers, t.self.Operator())
 	view.slowLinks = t.findSlowLinks(now, view)
 	view.IsIsolated = view.isIsolated(t.self)

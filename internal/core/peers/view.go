@@ -23,6 +23,8 @@ type View struct {
 	ExpectedStall time.Duration
 	// PeakRoundTrip is how long the nearest quorum may take to answer, with queueing. It is zero without a quorum.
 	PeakRoundTrip time.Duration
+	// QuorumDistance is the round trip to the nearest quorum, without the queueing that the load explains.
+	QuorumDistance time.Duration
 	// IsCorrelationPoolExhausted says that a shard in which this node votes has no three signers with pooled correlations.
 	IsCorrelationPoolExhausted bool
 
