@@ -168,6 +168,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What the correctness fixes cost together](cost-of-the-fixes.md)
 - [The limits of c8d825a9 on many machines](limits-on-many-machines.md)
 - [Where the time goes after early shares](time-after-early-shares.md)
+- [Direct rounds, the planner and admission on many machines](waits-on-many-machines.md)
 
 ## SDKs and tools
 
