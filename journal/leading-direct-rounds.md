@@ -89,3 +89,17 @@ Ordinary rounds win. `sign` has a p99 of 71 to 82 ms against 20 to 24, probably 
 ## Not done
 
 The watchdog gives a leader no extra time while it holds log time for an undecided round. If rule 9's timeout of 1.2 s falls on midnight, three followers may depose it once. No test has shown that.
+
+## Shares that arrive after the Close
+
+`TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` passed its 600 seeds partly by chance: 3 of 1,500 were late, by up to 0.4 s. In those, the
+slow leader closed a round whose last share was still on its way. Only that signer had a vote. A single report is not sealed, so the new leader needed a Void with
+the slow operator's cleared signature, and then a fork check for the ordinary Seal, although every replica held all three shares by then.
+
+| Change | Late seeds | Longest wait |
+| --- | --- | ---: |
+| None | 3 of 1,500 | 2,401 ms |
+| A replica votes if it applies a round together with its Close (a wrong guess: the share arrives later still) | at least 3 of 1,200 | 2,376 ms |
+| A replica reports the sum of late shares, without a vote | 0 of 1,200 | 1,945 ms |
+
+Such a report is as good as a vote for rule 9, which only needs an honest operator's sum. It releases nothing and blocks no signature, and the log orders the Seal against any Void.

@@ -85,7 +85,11 @@ func (v *Voter) castVotes() {
 		if !v.config.Host.IsTrusted() || b.members != 0 || v.voteCount >= maxVoteCount {
 			return true
 		}
-		v.setVote(b, v.computeVote(b))
+		if b.void != nil {
+			//guard:effect I7 TestSumOfLateSharesIsReportedAndIsNoVote
+			b.void.lateSums, b.void.isReportDue = v.computeSums(b, record.PinClosed), true
+		}
+		v.setVote(b, v.computeSums(b, record.PinOpen))
 		return b.members == 0
 	})
 	v.saveVotes(voted)
@@ -100,11 +104,11 @@ func (v *Voter) castVotes() {
 	v.complete = slices.Delete(voted, 0, len(voted))
 }
 
-// computeVote returns the sums of b's open members for which all three shares carry the ledger's digest.
-func (v *Voter) computeVote(b *ballot) (result vote) {
+// computeSums returns the sums of b's members in state for which all three shares carry the ledger's digest.
+func (v *Voter) computeSums(b *ballot, state record.PinState) (result vote) {
 	round := v.config.Ledger.FindRound(b.id)
-	open := round.GetMembers(record.PinOpen)
-	if open == 0 {
+	members := round.GetMembers(state)
+	if members == 0 {
 		return vote{}
 	}
 	var replies [cluster.Threshold][]peerproto.MemberReply
@@ -112,9 +116,9 @@ func (v *Voter) computeVote(b *ballot) (result vote) {
 	for signer := range b.signers.All() {
 		replies[rank], rank = b.replies[signer-1].Members, rank+1
 	}
-	result.sums = make([]logformat.Sum, bits.Len64(uint64(open)))
+	result.sums = make([]logformat.Sum, bits.Len64(uint64(members)))
 	var nonceData []byte
-	for position := range open.All() {
+	for position := range members.All() {
 		evaluation := round.GetPin(position).GetEvaluation()
 		shares, isApproved := selectShares(&replies, position, &evaluation.Digest)
 		if !isApproved {
@@ -122,7 +126,7 @@ func (v *Voter) computeVote(b *ballot) (result vote) {
 		}
 		id := scheme.GetByChain(evaluation.Chain)
 		if id == scheme.ECDSA && nonceData == nil {
-			nonceData = make([]byte, 0, open.Len()*ecdsaNonceSize)
+			nonceData = make([]byte, 0, members.Len()*ecdsaNonceSize)
 		}
 		if sum, isValid := combineReplies(id, shares, &nonceData); isValid {
 			result.members, result.sums[position] = result.members.With(position), sum

@@ -41,7 +41,7 @@
 //     Its signers compare their clocks with their log's time instead of the evaluation's. A further Close names any other signers.
 //  9. Seal. A leader with a vote seals that sum if the fast shares are late. Otherwise it seals all sums of two operators' reports.
 //     It seals a single report only once two other operators are silent, or have missed the timeout for signing the Void.
-//     A report counts for its sender alone, whoever has voted for its sums.
+//     A report counts for its sender alone, whoever has voted for its sums. It also has a sum whose last share arrived after the Close.
 //     The Seal opens as any other, but the leader tries each of its sums. A signed mask share also names its sender's sum, which the leader
 //     tries too, and a Failure is valid only if none of all those opens.
 //  10. Objection. An objection is stored and sent as today, and allows no further round: the leader voids, and then aborts.

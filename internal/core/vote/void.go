@@ -34,6 +34,8 @@ type voidProgress struct {
 	// retryAt is the tick at which to request the missing signatures.
 	retryAt          uint64
 	applied, cleared logformat.VoidSignature
+	// lateSums has the members whose last share arrived after their Close. They are reported to the leader, and are no votes.
+	lateSums vote
 	// query is the running one, or nil.
 	query *query
 	// heard holds what each other operator has said about its votes, in all answers so far.
@@ -232,14 +234,17 @@ func (v *Voter) makeReport(id logformat.RoundID, number uint64) *peerproto.VoteR
 	}
 	//guard:effect I10 TestAnswerHasAnUnsyncedVote
 	report.MayHaveVoted |= b.members
-	var forwarded logformat.Members
+	var forwarded, late logformat.Members
 	if report.MissingSigners = b.signers &^ b.replied; number == 0 && b.void != nil {
 		report.Applied, report.Cleared, forwarded = b.void.applied, b.void.cleared, b.void.listBlocked()&undecided
+		late = b.void.lateSums.members & undecided
 	}
-	for position := range (b.members | forwarded).All() {
+	for position := range (b.members | forwarded | late).All() {
 		member := logformat.MemberSums{Position: position}
 		if b.members.Contains(position) {
 			member.Sums = b.sums[position : position+1]
+		} else if !forwarded.Contains(position) {
+			member.Sums = b.void.lateSums.sums[position : position+1]
 		} else {
 			//guard:effect I7 sim.TestHeardSumsReachTheLeader
 			member.Sums = b.void.listHeardSums(position)

@@ -182,3 +182,17 @@ func TestOnlyAReplicaThatKnowsItsOperatorsVotesAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestSumOfLateSharesIsReportedAndIsNoVote(t *testing.T) {
+	c := newVotedCluster(t)
+	c.commitEntry(0b001, record.PinClosed)
+	c.nodes[5].holdsItems = true
+	c.sendReplies(5)
+	c.settle()
+	report := c.reports[5]
+	if sums := findSums(report.Sums, 0); len(sums) != 1 || !sums[0].Equal(makeSum(0)) {
+		t.Errorf("the report is %+v, expected the sum of the closed member", report)
+	}
+	expectMembers(t, "the members with a vote", report.MayHaveVoted&allMembers, 0b110)
+	expectMembers(t, "the applied signature's members", report.Applied.Members, 0b001)
+}
