@@ -239,3 +239,12 @@ test("known bug: a store without claim lets a purchase repeat the nonce of anoth
   const isRepeated = market.nonces.has(String([...challengeStore.keys()][0]));
   assert.ok(isRepeated, "the bug is fixed: invert this assertion, and delete its known issue");
 });
+
+test("an empty wallet signs nothing if an RPC server is known", async (context) => {
+  const market = await createMarket(context);
+  await assert.rejects(market.buyReport({ rpcUrl: `${cluster.verifierUrl}/base` }), {
+    name: "NoPayableOfferError",
+    message: /insufficient_funds/,
+  });
+  assert.equal(await getSignedTotal(market), "0.000000");
+});

@@ -7,6 +7,7 @@ import {
   findAuthorizationExpiry,
   getSignedAuthorization,
 } from "../authorization.js";
+import { addFundsCheck, checkRpcUrl, type BaseFundsOptions } from "../basefunds.js";
 import { formatValue, ignoreProblem, UnusablePaymentError } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
 import { ReusedOfferError } from "../seller.js";
@@ -17,22 +18,23 @@ import { claimNonce, type ChallengeStore } from "./store.js";
 
 export { createDirectoryStore, type ChallengeStore } from "./store.js";
 
-export interface BaseMppPurchase extends MppPurchase {
+export interface BaseMppPurchase extends MppPurchase, BaseFundsOptions {
   /** Every retry of the purchase needs the same store. */
   challengeStore: ChallengeStore;
 }
 
 /** Returns the MPP method `evm` for one purchase on Base. It pays with an EIP-3009 authorization. */
-export function createBaseCharge(wallet: Wallet, { challengeStore, ...purchase }: BaseMppPurchase): Charge {
+export function createBaseCharge(wallet: Wallet, { challengeStore, rpcUrl, ...purchase }: BaseMppPurchase): Charge {
   checkPurchase(wallet, "base", purchase);
+  checkRpcUrl(rpcUrl);
   return {
     wallet,
     purchase,
     method: "evm",
-    parseTerms: (challenge) => {
+    parseTerms: (challenge, signal) => {
       checkTerms(wallet, challenge);
       return {
-        build: createBuilder(challenge, challengeStore),
+        build: addFundsCheck(createBuilder(challenge, challengeStore), rpcUrl, signal),
         createCredential: (payment) => createCredential(wallet, challengeStore, payment),
       };
     },

@@ -14,12 +14,13 @@ import type { Challenge } from "mppx";
 
 import { USDC_DECIMALS } from "../amount.js";
 import { formatValue } from "../errors.js";
+import { rejectUnsignedPurchase } from "../funds.js";
 import { checkOptionalTerms } from "../offerterms.js";
 import { checkPurchase } from "../purchase.js";
 import { limitBlockhashAge, measureSlotMs } from "../slottime.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS, type TransferOptions } from "../solana.js";
 import { fetchCurrentBlockhash } from "../solanahealth.js";
-import { fetchOfferPayee, holdFunds, rejectUnsignedPurchase } from "../solanaoffer.js";
+import { fetchOfferPayee, holdSolanaFunds } from "../solanaoffer.js";
 import { createRpcClient } from "../solanarpc.js";
 import { checkTransactionVersions, findBlockhashExpiry, findMismatch, parseMemo } from "../solanaterms.js";
 import type { TransactionBuilder, Wallet } from "../wallet.js";
@@ -130,7 +131,7 @@ function createBuilder(
   return async (request) => {
     const { wallet } = request;
     const [, { obstacle }] = await Promise.all([
-      holdFunds(rpc, request, abortSignal),
+      holdSolanaFunds(rpc, request, abortSignal),
       fetchOfferPayee(rpc, wallet, request.intent.payee, abortSignal),
     ]);
     await rejectUnsignedPurchase(request, obstacle, abortSignal);

@@ -6,6 +6,7 @@ import {
   findAuthorizationExpiry,
   getSignedAuthorization,
 } from "../authorization.js";
+import { addFundsCheck, checkRpcUrl, type BaseFundsOptions } from "../basefunds.js";
 import type { TokenDomain } from "../builder.js";
 import { formatValue } from "../errors.js";
 import { checkPurchase } from "../purchase.js";
@@ -22,13 +23,17 @@ const V1_NETWORKS = new Map([
   [84532, "base-sepolia"],
 ]);
 
+export interface BasePurchase extends X402Purchase, BaseFundsOptions {}
+
 /**
  * Returns the x402 scheme that pays for one purchase on Base, with an EIP-3009 authorization. The
  * payload always holds the one authorization that is signed for the purchase ID. It is valid for the
  * seller's `maxTimeoutSeconds`, but at least 7 s, and at most 10 minutes and the policy's `max_authorization_seconds`.
  */
-export function createBaseScheme(wallet: Wallet, purchase: X402Purchase): PurchaseScheme {
+export function createBaseScheme(wallet: Wallet, purchase: BasePurchase): PurchaseScheme {
   checkPurchase(wallet, "base", purchase);
+  const { rpcUrl } = purchase;
+  checkRpcUrl(rpcUrl);
   const { chainId, verifyingContract } = wallet.baseToken;
   const network = `eip155:${chainId}` as const;
   return createScheme(wallet, purchase, {
@@ -36,14 +41,14 @@ export function createBaseScheme(wallet: Wallet, purchase: X402Purchase): Purcha
     network,
     networkV1: V1_NETWORKS.get(chainId) ?? network,
     isUsdc: (asset) => asset.toLowerCase() === verifyingContract.toLowerCase(),
-    parseTerms: (requirements) => parseTerms(wallet.baseToken, requirements),
+    parseTerms: (requirements) => parseTerms(wallet.baseToken, requirements, rpcUrl),
     encodePayload: getSignedAuthorization,
     findExpiry: (payment) => Promise.resolve(findAuthorizationExpiry(payment)),
   });
 }
 
 /** The seller verifies the signature under the EIP-712 domain in `extra`, so that must be the token's. */
-function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentRequirements): Terms {
+function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentRequirements, rpcUrl?: string): Terms {
   const contract = extra.verifyingContract ?? token.verifyingContract;
   const fields: [name: string, actual: unknown, expected: unknown][] = [
     ["assetTransferMethod", extra.assetTransferMethod ?? "eip3009", "eip3009"],
@@ -73,5 +78,5 @@ function parseTerms(token: TokenDomain, { maxTimeoutSeconds, extra }: PaymentReq
     request.limitLifetime?.(1000 * (validitySeconds - FACILITATOR_MARGIN_SECONDS));
     return createAuthorizationBuilder(validitySeconds)(request);
   };
-  return { build };
+  return { build: addFundsCheck(build, rpcUrl) };
 }

@@ -15,13 +15,14 @@ import {
 
 import { USDC_DECIMALS } from "../amount.js";
 import { formatValue } from "../errors.js";
+import { rejectUnsignedPurchase } from "../funds.js";
 import { checkOptionalTerms } from "../offerterms.js";
 import { checkPurchase } from "../purchase.js";
 import type { Terms } from "../seller.js";
 import { limitBlockhashAge, measureSlotMs } from "../slottime.js";
 import { createTransferBuilder, getSignedTransaction, USDC_MINTS } from "../solana.js";
 import { fetchCurrentBlockhash, RPC_TIMEOUT_MS } from "../solanahealth.js";
-import { findTransferObstacle, holdFunds, rejectUnsignedPurchase } from "../solanaoffer.js";
+import { findTransferObstacle, holdSolanaFunds } from "../solanaoffer.js";
 import { createRpcClient } from "../solanarpc.js";
 import { checkTransactionVersions, findBlockhashExpiry, findMismatch, parseMemo } from "../solanaterms.js";
 import type { Wallet } from "../wallet.js";
@@ -87,7 +88,7 @@ function parseTerms(
     findTransferObstacle(rpc, wallet, requirements.payTo, BigInt(requirements.amount), signal);
   return {
     build: async (request) => {
-      const [, obstacle] = await Promise.all([holdFunds(rpc, request), findObstacle()]);
+      const [, obstacle] = await Promise.all([holdSolanaFunds(rpc, request), findObstacle()]);
       await rejectUnsignedPurchase(request, obstacle);
       limitBlockhashAge(request, await measureSlotMs(rpc, rpcUrl));
       // The facilitator of the version 1 package `x402` accepts exactly three instructions, so no random memo.
