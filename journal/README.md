@@ -43,6 +43,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Keeping Base signing while an operator is down and others restart](stock-through-restarts.md)
 - [Four hours of the correlation pool on disk, and the fallback without it](pool-on-disk.md)
 - [The digit VOLE and its security argument](digit-vole.md)
+- [Review of the digit VOLE: the bounds, derived again](digit-vole-review-bounds.md)
 
 ## Keys
 
