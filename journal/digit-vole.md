@@ -135,3 +135,21 @@ Plain GGM trees would avoid the circular assumption, at an estimated 116 KB a pa
 - DKLs23's theorem, and its composition with a VOLE that has a statistical error.
 - Side channels. Bob keeps the missing node at position 0 of his array, so that no address or branch depends on a digit. Without AES instructions, Go's AES is not constant-time, for either VOLE.
 - Resumed memory snapshots, which repeat the generator (A5).
+
+## Implementation
+
+The code is in `internal/crypto/dkls`: `digittree.go` has steps 1 to 4, `digitvole.go` the check and the gadget, `multiply.go` a batch, and `gadget.go` steps 6 and 7. The guards have the rule S10.
+
+- Two batches of a channel can be checked at once. Their results apply in order, and a failure discards all that have not been applied, so Lemma 3 counts them as one after another.
+- Bob decides which batches get a gadget. Alice erases a batch at its first one, drops halves that are out of order, and keeps at most 48 batches without one.
+- `TestDigitVOLEMatchesItsSpecification` recomputes Alice's message from this text with `crypto/aes` and `math/big`. The tests of a cheating Alice confirm Lemma 1 on examples: a guess passes only if it is right, and the product is then correct.
+
+`BenchmarkSignature` gives the CPU time of a whole signature at all three signers. Each figure is one run on a loaded machine.
+
+| Instructions | Bit VOLE, ms | Digit VOLE, ms |
+| --- | ---: | ---: |
+| AVX-512 with VAES | 2.3 | 3.1 |
+| AVX2 with 256-bit VAES | 5.1 | 5.5 |
+| AVX2 with AES-NI | 5.3 | 7.8 |
+
+So the digit VOLE gains only where the link is the limit. [The rates on real processes](ot-fallback.md#results) reach 4,100 a second at 1 Gbit/s, against 2,300.

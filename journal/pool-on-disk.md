@@ -78,7 +78,7 @@ Each has a test that fails without it. **None showed a gain on real processes.**
 | 8 with AVX-512 | 500 | 30 | 1,200 | Not run | 1,082 |
 | 8 with AVX-512 | 1,000 | 30 | 2,400 | About 1,500, with 5.2 cores for the nodes | Not run |
 
-With AVX-512 the rate is near the limit of the link or of the cores. With AVX2 the nodes used only 4 of 14 cores, and neither the link nor the window matters. The cause was not found. One suspect is that a channel runs its steps one at a time.
+With AVX-512 the rate is near the limit of the link or of the cores. With AVX2 the nodes used only 4 of 14 cores, and neither the link nor the window matters. [The causes](ot-fallback.md) were found later.
 
 A profile with AVX-512 has no single large part: 20% is SHA-256 over the VOLE's messages, 14% multiplication, and about 25% TLS, sockets and copies.
 
