@@ -46,9 +46,9 @@ func (c *Client) fetchSolanaBalance(ctx context.Context, account api.Address, is
 		lamports, _, err := c.FetchLamports(ctx, account)
 		return api.NewUnits(lamports), err
 	}
-	type tokenAmount struct{ Amount api.Units }
-	result, err := Call[struct{ Value tokenAmount }](ctx, c, "getTokenAccountBalance", account.String(), map[string]any{"commitment": "confirmed"})
-	return result.Value.Amount, err
+	// getTokenAccountBalance answers with an error for a wallet that has never held the token.
+	tokenAccount, _, err := c.FetchTokenAccount(ctx, account.Bytes)
+	return api.NewUnits(tokenAccount.Amount), err
 }
 
 func (c *Client) fetchETHBalance(ctx context.Context, wallet api.Address) (api.Units, error) {

@@ -147,3 +147,18 @@ func TestConfirmationIsAwaitedWhileTheBlockhashMayBeValid(t *testing.T) {
 		}
 	})
 }
+
+func TestMissingTokenAccountHasNoBalance(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), `"getAccountInfo"`) {
+			fmt.Fprint(response, `{"jsonrpc":"2.0","id":1,"result":{"context":{"slot":1},"value":null}}`)
+		} else {
+			fmt.Fprint(response, `{"jsonrpc":"2.0","id":1,"error":{"code":-32602,"message":"Invalid param: could not find account"}}`)
+		}
+	}))
+	defer server.Close()
+	wallet := api.Address{Chain: api.ChainSolana, Bytes: [32]byte{1}}
+	if balance, err := New(server.URL).FetchBalance(t.Context(), &cluster.Manifest{}, wallet, nil); err != nil || !balance.Int().IsZero() {
+		t.Errorf("FetchBalance() = %s, %v, expected 0", balance, err)
+	}
+}

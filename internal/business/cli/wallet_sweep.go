@@ -11,12 +11,16 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/core/policy"
 )
+
+// maxOpenDeliveries bounds the withdrawals that wait for a relay, each of which can occupy a connection.
+const maxOpenDeliveries = 10_000
 
 func newWalletSweepCommand() *cobra.Command {
 	options := withdrawOptions{withdrawsAll: true}
@@ -207,9 +211,10 @@ func (w *sweep) copySession(output io.Writer) *session {
 func (w *sweep) sendWithdrawals(items []api.BatchWithdrawal) error {
 	var mutex sync.Mutex
 	errorCount := 0
-	err := runForEachWallet(len(items), func(index int) error {
-		item, result := &items[index], new(bytes.Buffer)
-		err := w.sendItem(item, result)
+	sendAndPrint := func(item *api.BatchWithdrawal, releaseSlot func()) error {
+		defer releaseSlot()
+		result := new(bytes.Buffer)
+		err := w.sendItem(item, result, releaseSlot)
 		mutex.Lock()
 		defer mutex.Unlock()
 		if w.isJSON {
@@ -223,16 +228,24 @@ func (w *sweep) sendWithdrawals(items []api.BatchWithdrawal) error {
 			return fmt.Errorf("wallet %s: %w", item.Wallet, err)
 		}
 		return w.output.Flush()
-	})
-	if err != nil {
+	}
+	var group errgroup.Group
+	group.SetLimit(maxOpenDeliveries)
+	// A wallet that waits for the relay holds no slot, because a finalized block takes 20 minutes on Base.
+	slots := make(chan struct{}, walletConcurrency)
+	for i := range items {
+		slots <- struct{}{}
+		group.Go(func() error { return sendAndPrint(&items[i], sync.OnceFunc(func() { <-slots })) })
+	}
+	if err := group.Wait(); err != nil {
 		return fmt.Errorf("%d of %d withdrawals did not complete, the first in %w", errorCount, len(items), err)
 	}
 	return nil
 }
 
-func (w *sweep) sendItem(item *api.BatchWithdrawal, result io.Writer) error {
+func (w *sweep) sendItem(item *api.BatchWithdrawal, result io.Writer, beforeDelivery func()) error {
 	s, options, relay := w.copySession(result), w.copyOptions(item.Wallet), w.relay
-	options.withdrawal = item.Withdrawal
+	options.withdrawal, options.beforeDelivery = item.Withdrawal, beforeDelivery
 	wallet, err := s.client.OpenWallet(s.ctx, s.business, item.Wallet)
 	if err != nil {
 		return err

@@ -28,6 +28,8 @@ type withdrawOptions struct {
 	awaitedTransactionID string
 	// authorizations, unless it is nil, has the wallet's part of listRecentAuthorizations, which a sweep reads once.
 	authorizations iter.Seq2[api.Change, error]
+	// beforeDelivery, unless it is nil, is called before the wait for a relay's result.
+	beforeDelivery func()
 }
 
 func newWithdrawCommand() *cobra.Command {
@@ -178,6 +180,9 @@ func (s *session) sendWithdrawal(
 		verdict = newUnsentWithdrawalError(requestID, checkError)
 	}
 	if verdict == nil && relay != nil {
+		if options.beforeDelivery != nil {
+			options.beforeDelivery()
+		}
 		return s.deliverPayment(wallet, payment, relay, options.relay.settlementWait)
 	}
 	if verdict == nil && !options.signsOnly && options.rpcURL == "" {

@@ -13,6 +13,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	bin "github.com/gagliardetto/binary"
+	"github.com/gagliardetto/solana-go"
+	"github.com/gagliardetto/solana-go/programs/token"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
@@ -119,13 +122,17 @@ func TestWithdrawSignsOnlyWhatCanExecute(t *testing.T) {
 	pollCount.Store(0)
 	solanaURL := startBaseRPC(t, map[string]any{
 		"getGenesisHash": solanaPayee, "getLatestBlockhash": json.RawMessage(`{"value":{"blockhash":"` + solanaPayee + `"}}`),
-		"getAccountInfo": json.RawMessage(`{"value":null}`), "simulateTransaction": json.RawMessage(`{"value":{}}`), "sendTransaction": "sent",
+		"simulateTransaction": json.RawMessage(`{"value":{}}`), "sendTransaction": "sent",
 		"getSignatureStatuses": func(string) any {
 			statuses := []string{"null", `{"confirmationStatus":"processed"}`, `{"confirmationStatus":"confirmed"}`}
 			return json.RawMessage(`{"value":[` + statuses[min(pollCount.Add(1), 3)-1] + `]}`)
 		},
-		"getTokenAccountBalance": func(string) any {
-			return json.RawMessage(fmt.Sprintf(`{"value":{"amount":"%d000000"}}`, 3-min(pollCount.Load()/3, 1)))
+		"getAccountInfo": func(parameters string) any {
+			if strings.Contains(parameters, solanaPayee) {
+				return json.RawMessage(`{"value":null}`)
+			}
+			account := token.Account{Owner: solana.MustPublicKeyFromBase58(solanaPayee), Amount: (3 - min(pollCount.Load()/3, 1)) * 1e6, State: token.Initialized}
+			return map[string]any{"value": map[string]any{"owner": solana.TokenProgramID, "data": []any{must(bin.MarshalBin(account)), "base64"}}}
 		},
 	})
 	runCommand(0, "withdraw solana part --yes --amount 1 --to", solanaPayee, "--rpc-url", solanaURL)

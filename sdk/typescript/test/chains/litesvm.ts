@@ -90,6 +90,7 @@ class Validator {
       const slot = this.#getFinalizedSlot();
       return { context: { slot }, value: this.#isBlockhashValid(blockhash, slot) };
     },
+    simulateTransaction: (encoded: string) => this.#addContext(this.#simulateUnsigned(encoded)),
     sendTransaction: (encoded: string) => this.#executeTransaction(encoded),
     getSignatureStatuses: (ids: string[]) => this.#addContext(ids.map((id) => this.#getStatus(id))),
     getSignaturesForAddress: (account: string, options?: { before?: string }) =>
@@ -145,6 +146,12 @@ class Validator {
 
   #isBlockhashValid(blockhash: string, slot: number): boolean {
     return slot - countRunQueueSlots() <= (this.#slotByBlockhash.get(blockhash) ?? 0) + BLOCKHASH_LIFETIME_SLOTS;
+  }
+
+  #simulateUnsigned(encoded: string): object {
+    const result = this.solana.svm.withSigverify(false).simulateTransaction(decodeTransaction(encoded));
+    this.solana.svm.withSigverify(true);
+    return { err: result instanceof FailedTransactionMetadata ? result.toString() : null };
   }
 
   #executeTransaction(encoded: string): string {
