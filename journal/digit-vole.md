@@ -14,7 +14,7 @@ DKLs23's random VOLE (Functionality 3.5) on random inputs. Alice gets `a[0..1]` 
 
 | | Assumption | Does the bit VOLE need it? |
 | --- | --- | --- |
-| A1 | The OT extension (SoftSpokenOT, unchanged) gives Alice `Δ` and rows `K`, and Bob bits `β` and rows `M = K ⊕ β·Δ`, of 128 bits each. A dishonest Alice may choose `Δ` and `K`, but they are fixed once Bob's extension message exists, and `β` is uniform to her. A dishonest Bob may choose `β` and `M`. He may also guess that `Δ` lies in a set, and is banned if it does not. | Yes |
+| A1 | The OT extension (SoftSpokenOT, unchanged) gives Alice `Δ` and rows `K`, and Bob bits `β` and rows `M = K ⊕ β·Δ`, of 128 bits each. A dishonest Alice may choose `Δ` and `K`, but they are fixed once Bob's extension message exists, and `β` is uniform to her. A dishonest Bob may choose `β` and `M`. He may also guess parts of `Δ`, and is banned if he is wrong. After the channel's setup, a guess names all four bits of one or more of the extension's 32 trees. | Yes |
 | A2 | SHA-256 with a domain prefix, `H`, is a random oracle. | Yes |
 | A3 | AES-128 under public keys, `E`, is an ideal cipher. It protects only Alice. | It needs a correlation-robust hash from AES. The **circular** use, in which `Δ` is both in the input and added to the output, is new. |
 | A4 | A failed check ends the channel, discards its whole batch, and bans the peer's operator. | Yes |
@@ -103,7 +103,7 @@ Each has its own key, so **each key of the channel is applied to one input that 
 
 Replace every `z` with a uniform block, and draw `Δ` at the end. Given `w` and `z`, a value of `Δ` implies one input and one output of `E_k`. Both are bijections of `Δ`, by the property of `σ`. The two experiments differ only if one of his queries under `k`, in either direction, has that input or that output. So a query excludes at most two values of `Δ`. Without such a query, the ideal cipher gives the implied pair a probability of at least `2^-128`, so each view is at least as likely in the real experiment. The distance is at most `2·Q′/2^128` for `Q′` queries. `Q′` includes the fewer than `2^17` for each instance that an honest Bob makes, on the nodes that he knows.
 
-A guess under A1 that leaves a fraction `f` of the values of `Δ` multiplies this by `1/f`, and survives with the probability `f`. Guesses therefore gain nothing, and `F` failed ones allow `F + 1` attempts. Channels have independent `Δ`. Their keys derive from an ID that includes Alice's fresh answer, so they coincide only by chance, and a query attacks one channel.
+A guess under A1 whose outcome leaves a fraction `f` of the values of `Δ` multiplies this by `1/f`, and has that outcome with the probability `f`. A failure helps him as much as a pass, because he can sign first and guess afterwards. So each possible outcome of his guesses adds the distance once. An uncertain guess passes at most half the time, so 129 outcomes cover all but `2^-128` before a failure, which costs up to 8 bits. This entry first claimed that guesses gain nothing, and [a review](digit-vole-review-bounds.md#guesses-of-δ) corrected it. Channels have independent `Δ`. Their keys derive from an ID that includes Alice's fresh answer, so they coincide only by chance, and a query attacks one channel.
 
 ### Lemma 5: the messages hide a
 
@@ -111,9 +111,9 @@ With uniform missing pads, each `e_j` is uniform and independent of `a`, up to `
 
 **Result.** His advantage is below
 
-    (F + 1)·Q′·2^-127  +  N·2^-120
+    (F + 1)·Q′·2^-119  +  N·2^-120
 
-beyond that against A1. The second term is `171·δ` for each instance, where the bit VOLE has `1,539·δ`.
+beyond that against A1. The second term is `171·δ` for each instance, where the bit VOLE has `1,539·δ`. It stays below `2^-80` only up to `N = 2^40`.
 
 ## What differs from the papers, and why
 
