@@ -57,18 +57,24 @@ func (r roundTrips) getQuorum(self cluster.Operator) time.Duration {
 	return r[cluster.Threshold-1]
 }
 
-// computeQuorumDistance returns View.QuorumDistance. Under a lasting load even the lowest recent samples have waited in queues.
-func (v *View) computeQuorumDistance(self cluster.NodeID) time.Duration {
-	getQueueing := func(peer *Peer) time.Duration {
-		if peer == nil {
-			return 0
+// EstimateDistance returns the round trip from self to peer, without the queueing that their loads explain. Under a lasting
+// load even the lowest recent samples have waited in queues.
+func (v *View) EstimateDistance(self cluster.NodeID, peer *Peer) time.Duration {
+	distance := peer.RoundTrip
+	for _, end := range [...]*Peer{v.GetPeer(self), peer} {
+		if end != nil {
+			distance -= queuesPerEnd * min(max(end.Status.QueueDelay, 0), maxRoundTrip)
 		}
-		return queuesPerEnd * min(max(peer.Status.QueueDelay, 0), maxRoundTrip)
 	}
-	distances, ownQueueing := newRoundTrips(), getQueueing(v.GetPeer(self))
+	return max(distance, peer.lowestRoundTrip)
+}
+
+// computeQuorumDistance returns View.QuorumDistance.
+func (v *View) computeQuorumDistance(self cluster.NodeID) time.Duration {
+	distances := newRoundTrips()
 	for i := range v.Peers {
 		if peer := &v.Peers[i]; peer.IsResponsive {
-			distances.add(peer.ID.Operator(), max(peer.lowestRoundTrip, peer.RoundTrip-ownQueueing-getQueueing(peer)))
+			distances.add(peer.ID.Operator(), v.EstimateDistance(self, peer))
 		}
 	}
 	return distances.getQuorum(self.Operator())

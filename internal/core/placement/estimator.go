@@ -18,9 +18,9 @@ const (
 	// efficiencyGrowth applies in each interval without saturation, and doubles the efficiency in about 6 minutes.
 	efficiencyGrowth = 1.0002
 	// lostCPUCost converts CPUSample.LostShare to a delay. A payment passes its leader several times, and can meet a stall in each.
-	// A busy node's own system calls and garbage collections can explain toleratedLostShare.
+	// A saturated node loses up to toleratedLostShare to the kernel and to the work that its own traffic causes outside the process.
 	lostCPUCost        = 200 * time.Millisecond
-	toleratedLostShare = 0.25
+	toleratedLostShare = 0.36
 	maxDelay           = time.Second
 
 	// These count intervals: the time constant of the mean load and utilization, the time for which a loss of CPU or a
@@ -66,8 +66,8 @@ type Estimator struct {
 	Delay    time.Duration
 
 	self cluster.NodeID
-	// lostShare follows CPUSample.LostShare, and pathDelay the disk and the network, in seconds.
-	lostShare, pathDelay sustainedLevel
+	// lostShare follows CPUSample.LostShare. stallDelay is the delay that it causes, and pathDelay that of the disk and the network, in seconds.
+	lostShare, stallDelay, pathDelay sustainedLevel
 	// efficiency is the fraction of coreCapacity that a core has.
 	efficiency float64
 	// These are moving averages. The last is that of the cores that were in use and not lost.
@@ -81,6 +81,7 @@ func NewEstimator(self cluster.NodeID) *Estimator { return &Estimator{self: self
 func (e *Estimator) Update(view *peers.View, measured Measurement) {
 	cpu := measured.CPU
 	e.lostShare.addSample(cpu.LostShare, lostCPUIntervalCount)
+	e.stallDelay.addSample(max(0, cpu.LostShare-toleratedLostShare)*lostCPUCost.Seconds(), lostCPUIntervalCount)
 	// An upload, or an overload of most links, can hide the distance for longer than delayIntervalCount.
 	hasQueues := measured.UploadDelay > 0 || view.ExpectedSilence > peers.StatusInterval
 	if roundTrip, isKnown := findSigningRoundTrip(view, e.self); isKnown && !hasQueues {
@@ -97,8 +98,7 @@ func (e *Estimator) Update(view *peers.View, measured Measurement) {
 		e.efficiency = min(max(e.efficiency*efficiencyGrowth, shown), 1)
 	}
 	e.Capacity = uint64(float64(cpu.CoreCount) * coreCapacity * e.efficiency * (1 - e.lostShare.level))
-	stallDelay := max(0, e.lostShare.level-toleratedLostShare) * lostCPUCost.Seconds()
-	e.Delay = min(time.Duration((e.pathDelay.level+stallDelay)*float64(time.Second)), maxDelay)
+	e.Delay = min(time.Duration((e.pathDelay.level+e.stallDelay.level)*float64(time.Second)), maxDelay)
 }
 
 // computeNodeLoad returns the measured load of the shards in which node votes.
@@ -124,9 +124,9 @@ func findSigningRoundTrip(view *peers.View, self cluster.NodeID) (_ time.Duratio
 			continue
 		}
 		if last := len(roundTrips) - 1; peer.ID.Operator() == previous {
-			roundTrips[last] = min(roundTrips[last], peer.RoundTrip)
+			roundTrips[last] = min(roundTrips[last], view.EstimateDistance(self, peer))
 		} else {
-			roundTrips, previous = append(roundTrips, peer.RoundTrip), peer.ID.Operator()
+			roundTrips, previous = append(roundTrips, view.EstimateDistance(self, peer)), peer.ID.Operator()
 		}
 	}
 	const quorumIndex = cluster.Threshold - 2

@@ -64,3 +64,16 @@ func TestDistanceIsThatOfTheNearestFourOperators(t *testing.T) {
 		}
 	}
 }
+
+// These are the measurements of a saturated virtual machine with a tunnelled network. A delay would move all its shards to others like it.
+func TestOwnLoadIsNoDelay(t *testing.T) {
+	view, estimator := new(peers.View), NewEstimator(getFirstNode(1))
+	for operator := range cluster.OperatorCount {
+		status := &peerproto.NodeStatus{QueueDelay: 3 * time.Millisecond}
+		view.Peers = append(view.Peers, peers.Peer{ID: getFirstNode(1 + operator), Status: status, IsResponsive: true, RoundTrip: 12 * time.Millisecond})
+	}
+	updateRepeatedly(estimator, view, CPUSample{CoreCount: 8, Utilization: 1, LostShare: 0.33}, 2*delayIntervalCount)
+	if estimator.Delay > delayTolerance {
+		t.Errorf("the delay is %v, expected at most %v", estimator.Delay, delayTolerance)
+	}
+}
