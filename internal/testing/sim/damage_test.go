@@ -188,6 +188,12 @@ func TestRetryThatMeetsDamageGetsItsSignature(t *testing.T) {
 	}
 }
 
+// reconnectLeaderLast lets the last node hear three possible signers of a checkpoint first. Without them it downloads archives.
+func (s *scenario) reconnectLeaderLast() {
+	s.connectSides(s.nodes[:4], s.nodes[1:])
+	s.network.heal()
+}
+
 func TestDamagedReplicaBehindTheLeadersLogIsRebuilt(t *testing.T) {
 	runWithEachDamage(t, func(s *scenario, prefix []byte) {
 		lagging := s.nodes[4]
@@ -197,7 +203,7 @@ func TestDamagedReplicaBehindTheLeadersLogIsRebuilt(t *testing.T) {
 		s.archivePastNode(lagging)
 		s.archiveAllLogs()
 		lagging.damageState(prefix)
-		s.network.heal()
+		s.reconnectLeaderLast()
 		s.waitUntil(time.Minute, "all replicas have converged", s.hasConverged)
 		s.require(s.coverage["replica quarantined"] == 1 && lagging.getStatus(0).ID == id, "expected one replica to be quarantined, and to keep its ID")
 		s.monitor.checkStates()
@@ -221,10 +227,10 @@ func checkReplacementWaitsForFreeSpace(t *testing.T, isDamaged bool) {
 		}
 		process, earlierCount := lagging.process, s.coverage["checkpoint fetch"]
 		lagging.storage.lacksSpaceForCopies = true
-		s.network.heal()
+		s.reconnectLeaderLast()
 		s.runFor(30 * time.Second)
 		attemptCount := s.coverage["checkpoint fetch"] - earlierCount
-		s.require(lagging.process == process && attemptCount >= 1 && attemptCount <= 5, "expected a running node that has tried 1 to 5 installations")
+		s.require(lagging.process == process && attemptCount >= 1 && attemptCount <= 5, "expected a running node that has tried 1 to 5 installations, found %d", attemptCount)
 		lagging.storage.lacksSpaceForCopies = false
 		s.waitUntil(2*time.Minute, "all replicas have converged", s.hasConverged)
 		s.monitor.checkStates()
