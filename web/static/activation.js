@@ -27,7 +27,7 @@ function setGuardedButtonsDisabled(isDisabled) {
 /** @type {(event: Event) => boolean} */
 const hasDisabledTarget = ({ target }) => target instanceof Element && target.closest('[aria-disabled="true"]') !== null;
 
-/** Disables the guarded buttons for ACTIVATION_DELAY_MS after each change of the page, and after each ignored click. */
+/** Disables the guarded buttons for ACTIVATION_DELAY_MS after each change of the page, and after each ignored tap. */
 export function installActivationDelay() {
   let timer = 0;
   let wasPressedEarly = false;
@@ -45,6 +45,10 @@ export function installActivationDelay() {
     const isFromPointer = event.detail > 0;
     if (!hasDisabledTarget(event) && !(isFromPointer && wasPressedEarly)) return;
     event.stopPropagation();
-    restartDelay();
+    if (isFromPointer) restartDelay();
+  }, { capture: true });
+  // A key that is held down must not outlast the delay.
+  window.addEventListener("keydown", (event) => {
+    if (event.repeat && event.key === "Enter" && event.target instanceof Element && event.target.matches(".guarded")) event.preventDefault();
   }, { capture: true });
 }

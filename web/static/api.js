@@ -80,7 +80,7 @@ async function fetchFromServer(url, options, timeoutMs) {
 
 /**
  * @param {string} path
- * @param {Record<string, string>} parameters
+ * @param {Record<string, string> | string[][]} parameters
  * @param {{ body?: unknown, headers?: Record<string, string>, timeoutMs?: number }} options A body makes the call a POST.
  * @returns {Promise<Response>} A success, or the request for an assertion.
  */
@@ -107,7 +107,7 @@ async function sendRequest(path, parameters, { body, headers = {}, timeoutMs = R
 /**
  * @template {keyof Routes} Path
  * @param {Path} path
- * @param {Record<string, string>} parameters
+ * @param {Record<string, string> | string[][]} parameters
  * @param {number} [timeoutMs]
  * @returns {Promise<Routes[Path]>}
  */
@@ -126,11 +126,12 @@ export const postResource = async (path, parameters, body) => (await sendRequest
  * @param {string} path
  * @param {Record<string, string>} parameters
  * @param {unknown} body
+ * @param {number} timeoutMs
  * @returns {() => Promise<unknown>} Sends the call. A repetition reuses the assertion, which the server renews for a freeze.
  */
-export function createCommandSender(path, parameters, body) {
+export function createCommandSender(path, parameters, body, timeoutMs = REQUEST_TIMEOUT_MS) {
   /** @param {Record<string, string>} headers */
-  const sendWithDeadline = (headers) => sendRequest(path, { deadline: String(getServerTime() + REQUEST_TIMEOUT_MS), ...parameters }, { body, headers });
+  const sendWithDeadline = (headers) => sendRequest(path, { deadline: String(getServerTime() + timeoutMs), ...parameters }, { body, headers, timeoutMs });
   /** @type {Record<string, string>} */
   let signedHeaders = {};
   return async () => {

@@ -5,7 +5,7 @@ import { decidePayment, ProblemError } from "./api.js";
 import { createBadge, createElement, createFields, createNotice, createTime, createUntrustedText } from "./components.js";
 import { describeSendFailure, openSigningDialog } from "./dialog.js";
 import { formatChain, formatCode, formatDollars } from "./format.js";
-import { createKeyLabel, createPayeeName, formatKey, isOwnKey } from "./names.js";
+import { createKeyLabel, createPayeeName, formatAwaitedApprover, formatKey, isOwnKey } from "./names.js";
 import { describeReason } from "./reason.js";
 
 const DECISION_TEXTS = {
@@ -33,7 +33,8 @@ export function createApproverList(payment) {
  * @returns {string} Empty unless the policy in force would refuse payment after its approval.
  */
 export function describeExpectedRefusal({ expected_refusal: reason }) {
-  return reason ? `${describeReason(reason)} Unless an admin changes that first, an approval leads to a final refusal.` : "";
+  const remedy = reason?.code === "business_suspended" ? "the platform ends that" : "an admin changes that";
+  return reason ? `${describeReason(reason)} Unless ${remedy} first, an approval leads to a final refusal.` : "";
 }
 
 /**
@@ -50,7 +51,7 @@ export function createPaymentFields(payment) {
     "Request": `${payment.wallet} / ${payment.request_id}`,
     "Expires": payment.expires_at ? createTime(payment.expires_at) : "–",
     ...payment.approved_by && { "Approved by": createApproverList(payment) },
-    ...payment.awaited_approvers && { "Waiting for": payment.awaited_approvers.map(formatKey).join(", ") },
+    ...payment.awaited_approvers && { "Waiting for": payment.awaited_approvers.map(formatAwaitedApprover).join(", ") },
     "Agent's note": createUntrustedText(payment.intent.description ?? "–"),
   };
 }

@@ -76,7 +76,7 @@ export function openSigningDialog({ heading, subheading, details, hint, subject,
 }
 
 /** @type {(error: unknown) => boolean} Whether the attempt had no effect. */
-const isRejection = (error) => error instanceof PromptError || (error instanceof ProblemError && !["outcome_unknown", "copy_rejected"].includes(error.code));
+export const isRejection = (error) => error instanceof PromptError || (error instanceof ProblemError && !["outcome_unknown", "copy_rejected"].includes(error.code));
 
 /** @type {(error: unknown) => boolean} Whether the cluster or the console's server gave no verdict. */
 export const isTransientError = (error) =>

@@ -34,7 +34,7 @@ export function createDiff(diff) {
  */
 export function selectChangedLines(diff) {
   const changesTiers = /^[+-].* {2}# approvals\S*$/m.test(diff);
-  const lines = diff.split("\n").filter((line) => /^[+-](?!version: )/.test(line) || (changesTiers && / {2}# approvals\S*$/.test(line)));
+  const lines = diff.split("\n").filter((line) => /^[+-](?!version: \d+$)/.test(line) || (changesTiers && / {2}# approvals\S*$/.test(line)));
   return lines.length > 0 ? lines.join("\n") : diff;
 }
 

@@ -25,6 +25,15 @@ export function formatDollars(amount) {
 }
 
 /**
+ * @param {bigint} microdollars
+ * @returns {string} As formatDollars.
+ */
+export function formatMicrodollars(microdollars) {
+  const digits = String(microdollars).padStart(AMOUNT_DECIMALS + 1, "0");
+  return formatDollars(`${digits.slice(0, -AMOUNT_DECIMALS)}.${digits.slice(-AMOUNT_DECIMALS)}`);
+}
+
+/**
  * Returns the exact quantity of a withdrawal of SOL, ETH or a token other than USDC.
  * @param {{ asset: string, units: string }} withdrawal
  * @returns {string}

@@ -1,8 +1,8 @@
 // The names that the business's signed policy gives to keys and to payees.
-/** @import { FormerPeople, Session } from "./types.js" */
+/** @import { FormerPeople, Freeze, Session } from "./types.js" */
 import { fetchResource } from "./api.js";
 import { createElement, createShortCode } from "./components.js";
-import { abbreviateText, escapeControls } from "./format.js";
+import { abbreviateText, escapeControls, formatTime } from "./format.js";
 
 /** The names can take a megabyte, so not every refresh reads them. */
 const MAX_AGE_MS = 60_000;
@@ -77,4 +77,32 @@ export function createKeyLabel(key) {
 export function createPayeeName(address) {
   const name = directory.payee_names?.[address];
   return name ? createElement("bdi", "name", escapeControls(name)) : "";
+}
+
+/** @type {(text: string) => [address: string, name: string][]} The payees whose names contain text, or those that equal it if there are any. */
+export const findPayees = (text) => {
+  const matches = Object.entries(directory.payee_names ?? {}).filter(([, name]) => name.toLowerCase().includes(text.toLowerCase()));
+  const exactMatches = matches.filter(([, name]) => name.toLowerCase() === text.toLowerCase());
+  return exactMatches.length > 0 ? exactMatches : matches;
+};
+
+/**
+ * @param {string} approver A key in hex, or a name, which a wallet's tier keeps after its person has left the business.
+ * @returns {string}
+ */
+export function formatAwaitedApprover(approver) {
+  const isRemoved = /^[0-9a-f]{64}$/.test(approver) ? !directory.people?.[approver] && findPerson(approver) : !Object.values(directory.people ?? {}).includes(approver);
+  return `${formatKey(approver)}${isRemoved ? " (removed, so an admin must edit the wallet's tiers)" : ""}`;
+}
+
+/**
+ * @param {Freeze[]} freezes Newest first.
+ * @returns {string} Who sent them, and when, as "by NAME on TIME".
+ */
+export function describeFreezers(freezes) {
+  const [latest = "", ...earlier] = freezes.map(({ sent_by: keys, time, from_platform: isFromPlatform }) => {
+    const senders = keys.map((key) => `${formatKey(key)}${isOwnKey(key) ? " (you)" : ""}`).join(" and ");
+    return `by ${isFromPlatform ? "the platform" : senders || "the operators, after a recovery,"} on ${formatTime(time)}`;
+  });
+  return earlier.length > 0 ? `${latest}, and before that ${earlier.join("; ")}` : latest;
 }

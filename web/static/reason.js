@@ -1,6 +1,7 @@
 // The API's messages name policy keys for a developer. These texts replace them for an approver.
 /** @import { Reason } from "./types.js" */
 import { formatDollars } from "./format.js";
+import { formatKey } from "./names.js";
 
 const CAP_NAMES = new Map([
   ["daily_cap_exceeded", "the wallet's daily cap"],
@@ -30,6 +31,8 @@ export function describeReason({ code, message, limit, remaining }) {
   if (capName && limit && remaining) return `${formatDollars(remaining)} was left of ${capName} of ${formatDollars(limit)}.`;
   if (code === "per_payment_limit_exceeded" && limit) return `The wallet's limit for one payment is ${formatDollars(limit)}.`;
   if (code === "unlisted_limit_exceeded" && limit) return `The limit for one payment to an unlisted payee is ${formatDollars(limit)}.`;
+  const cancelingKey = code === "canceled" && /\b[0-9a-f]{64}\b/.exec(message)?.[0];
+  if (cancelingKey) return `Canceled by ${formatKey(cancelingKey)}.`;
   const sentence = `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
   return REASON_TEXTS.get(code) ?? (code === "expired" ? sentence.replaceAll("_", " ") : sentence);
 }

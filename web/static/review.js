@@ -1,12 +1,13 @@
-// The dialogs in which an admin reviews a change as a diff and signs it, or freezes a policy.
-/** @import { Draft, DraftReview } from "./types.js" */
-import { createCommandSender, fetchResource, getSignerName, isHosted, postResource, sendCommand } from "./api.js";
+// The dialogs in which an admin reviews a change as a diff and signs it.
+/** @import { Draft, DraftReview, VoteResult } from "./types.js" */
+/** @import { Outcome } from "./dialog.js" */
+import { fetchResource, getSignerName, isHosted, postResource, sendCommand } from "./api.js";
 import { createElement, createNotice } from "./components.js";
-import { describeSendFailure, isTransientError, openSigningDialog } from "./dialog.js";
+import { describeSendFailure, isRejection, openSigningDialog } from "./dialog.js";
 import { createDiff, selectChangedLines } from "./diff.js";
-import { expireNames } from "./names.js";
-
-const FREEZE_RETRY_DELAY_MS = 500;
+import { formatTime } from "./format.js";
+import { describeFreezers, expireNames } from "./names.js";
+import { forgetUnsignedEdits } from "./unsigned.js";
 
 /**
  * @param {string} wallet "" for the business
@@ -55,72 +56,58 @@ function createReviewSections({ summary, diff, competitors = [] }) {
 }
 
 /**
+ * @param {VoteResult} result
+ * @param {DraftReview} review
+ * @returns {string} What has happened, and the next step.
+ */
+function describeVote({ missing_votes: missingVoteCount, not_before: notBefore }, review) {
+  if (notBefore) return `The change has its quorum, and is delayed until ${formatTime(notBefore)}. An admin must then sign it again under Policy changes.`;
+  if (missingVoteCount > 0) return `You signed it. ${missingVoteCount === 1 ? "1 more admin" : `${missingVoteCount} more admins`} must sign it under Policy changes.`;
+  return review.has_withdrawals ? "Authorized, and not sent yet. Within 24 hours, send each withdrawal under History, or repeat its command." : "The change is in force.";
+}
+
+/**
  * Rejects if the server cannot make a diff of one of drafts.
  * @param {string} heading
  * @param {Draft[]} drafts Each is one signature.
- * @param {() => unknown} reload Runs if one was signed.
+ * @param {(isPending: boolean) => unknown} reload Runs if one was signed.
+ * @param {(changeId: string) => Promise<Outcome>} [continueChange] Runs if the last draft has taken effect, and at each retry.
  */
-export async function openReviewDialog(heading, drafts, reload) {
+export async function openReviewDialog(heading, drafts, reload, continueChange) {
   if (drafts.length === 0) throw new Error("Nothing has changed.");
   const hash = location.hash;
   const reviews = await Promise.all(drafts.map(async (draft) =>
     ({ ...draft, .../** @type {DraftReview} */ (await postResource(`${draft.path}/review`, draft.parameters, draft.body)) })));
   if (hash !== location.hash) return;
-  let [signedCount, missingVoteCount] = [0, 0];
+  /** @type {{ result: VoteResult, review: DraftReview }[]} */
+  const votes = [];
+  let mayBeRecorded = false;
   const signReviews = async () => {
-    for (const { path, parameters, body, draft_id: draftId } of reviews.slice(signedCount)) {
-      const result = /** @type {{ missing_votes: number }} */ (await sendCommand(`${path}/sign`, { ...parameters, draft_id: draftId }, body));
-      [signedCount, missingVoteCount] = [signedCount + 1, Math.max(missingVoteCount, result.missing_votes)];
+    for (const review of reviews.slice(votes.length)) {
+      const result = /** @type {VoteResult} */ (await sendCommand(`${review.path}/sign`, { ...review.parameters, draft_id: review.draft_id }, review.body));
+      votes.push({ result, review });
+      mayBeRecorded = false;
       expireNames();
     }
-    const admins = missingVoteCount === 1 ? "1 more admin" : `${missingVoteCount} more admins`;
-    return { text: missingVoteCount > 0 ? `You signed it. ${admins} must sign it under Policy changes.` : "The change is in force.", isSuccess: true };
+    forgetUnsignedEdits();
+    const { result, review } = votes.reduce((slowest, vote) => vote.result.missing_votes >= slowest.result.missing_votes ? vote : slowest);
+    return continueChange && result.missing_votes === 0 ? continueChange(review.change_id) : { text: describeVote(result, review), isSuccess: true };
   };
   /** @param {unknown} error */
   const describeFailure = (error) => {
-    const outcome = describeSendFailure(error, "change");
-    return signedCount > 0 ? { ...outcome, text: `You signed the first change, and the second failed. ${outcome.text}` } : outcome;
+    const outcome = describeSendFailure(error, "change", mayBeRecorded);
+    mayBeRecorded ||= !isRejection(error);
+    return votes.length > 0 ? { ...outcome, text: `You signed the first change, and the second failed. ${outcome.text}` } : outcome;
   };
+  const freezes = reviews.flatMap((review) => review.lifted_freezes ?? []);
   const warning = [...new Set(reviews.flatMap((review) => review.warnings ?? []))].join(" ");
   const hint = reviews.length > 1 ? `Your ${getSignerName()} signs these two changes${isHosted() ? ", with a prompt for each" : ""}.` : `Your ${getSignerName()} signs this change.`;
   openSigningDialog({
     heading, subheading: "", subject: "change", confirmation: "Sign",
-    details: createElement("div", "stack", ...reviews.flatMap(createReviewSections)),
+    details: createElement("div", "stack",
+      freezes.length > 0 ? createNotice(`This lifts the freeze ${describeFreezers(freezes)}.`, "warning") : "", ...reviews.flatMap(createReviewSections)),
     hint: warning ? createNotice(warning.replaceAll("\n", " "), "warning") : createElement("p", "muted", hint),
     send: () => signReviews().catch(describeFailure),
-    handleClose: () => signedCount > 0 && reload(),
-  });
-}
-
-/**
- * @param {string} wallet "" for the business
- * @param {() => unknown} reload
- */
-export function openFreezeDialog(wallet, reload) {
-  const target = wallet ? `wallet ${wallet}` : "the whole business";
-  let mayBeRecorded = false;
-  /** @type {Parameters<typeof openSigningDialog>[0]["send"]} */
-  const sendUntilAnswered = async (reportRetry, stopSignal) => {
-    // All attempts with one call_id take effect once. Each press of the button is a new decision.
-    const sendFreeze = createCommandSender("freeze", { wallet, call_id: crypto.randomUUID() }, {});
-    for (;;) {
-      try {
-        await sendFreeze();
-        return { text: `You froze ${target}.`, isSuccess: true };
-      } catch (error) {
-        if (!isTransientError(error)) return describeSendFailure(error, "freeze", mayBeRecorded);
-        mayBeRecorded = true; // The server repeats it too.
-        reportRetry("Your freeze is not confirmed, so payments may continue. Keep this page open until it is.");
-        await new Promise((resolve) => setTimeout(resolve, FREEZE_RETRY_DELAY_MS));
-        if (stopSignal.aborted) return { text: "Your freeze may or may not have been recorded. The console's server may still send it, for up to 24 hours.", canRetry: true };
-      }
-    }
-  };
-  openSigningDialog({
-    heading: `Freeze ${target}?`, subheading: "", subject: "freeze", confirmation: "Freeze now", isDestructive: true,
-    details: createElement("p", {}, "Its payments are refused from then on, its unsigned withdrawals are canceled, and pending edits of its policy are discarded."),
-    hint: createElement("p", "muted", "One admin can freeze. Lifting the freeze takes the admin quorum."),
-    send: sendUntilAnswered,
-    handleClose: (wasSuccessful) => wasSuccessful && reload(),
+    handleClose: () => votes.length > 0 && reload(votes.some(({ result }) => result.missing_votes > 0)),
   });
 }

@@ -75,6 +75,8 @@ export interface Wallet {
 
 export interface Change {
   id: string;
+  kind: string;
+  wallet?: string;
   summary: string;
   sent_by: string[];
   required: number;
@@ -82,11 +84,42 @@ export interface Change {
   from_platform: boolean;
   obsolete: boolean;
   withdrawal_status?: string;
+  removed_proposer?: string;
+  cause?: string;
+  not_before?: string;
+  /** Set by the page while not_before is in the future. */
+  isDelayed?: boolean;
   /** Set on a pending change that the session's passkey cannot sign. */
   needs_key_file?: boolean;
 }
 
-export interface DiscardedChange { id: string; kind: string; wallet?: string; reason: string; version?: number; time: string }
+export interface Freeze { sent_by: string[]; time: string; from_platform: boolean }
+
+export interface DiscardDetails { diff: string; edits: string[]; freeze?: Freeze }
+
+export interface DiscardedChange {
+  id: string;
+  kind: string;
+  wallet?: string;
+  reason: string;
+  version?: number;
+  time: string;
+  proposer?: string;
+  /** Added by the page. */
+  details?: DiscardDetails;
+}
+
+export interface Balance { address: string; balance: string | null; balance_error?: string }
+
+export interface PaymentSum { count: number; amount: string }
+
+export interface Totals { key?: string; day?: string; purchases: PaymentSum; internal_transfers: PaymentSum; withdrawals: PaymentSum; failed: PaymentSum }
+
+export interface Spending { items: Totals[]; other_count: number; other_amount: string }
+
+export interface SentWithdrawal { status: string; transaction_id?: string; settlement?: string; failure?: string }
+
+export interface VoteResult { missing_votes: number; not_before?: string }
 
 /** The person of each key in the business's policies up to version. */
 export interface FormerPeople { version: number; people?: Record<string, string> }
@@ -101,6 +134,9 @@ export type ApprovalTier = { above: string; required: number; approvers?: string
 export type BusinessPolicy = {
   version: number;
   frozen: boolean;
+  freeze_id?: string;
+  withdrawal_delay_seconds?: number;
+  withdrawal_payees?: string[];
   admins: string[];
   admin_quorum?: number;
   approvers?: string[];
@@ -118,18 +154,31 @@ export type WalletPolicy = {
   group?: string;
   version: number;
   frozen: boolean;
+  freeze_id?: string;
+  agents: string[];
+  agent_expiry?: Record<string, string>;
+  agent_limits?: Record<string, unknown>;
   payees: string[];
   payee_lists?: string[];
   approvals?: ApprovalTier[];
   unlisted_payees?: { per_payment_limit: string; daily_cap: string };
 };
 
-export interface PolicyResponse { business_policy?: BusinessPolicy; wallet_policy?: WalletPolicy; closed: boolean }
+export interface PolicyResponse { business_policy?: BusinessPolicy; wallet_policy?: WalletPolicy; address?: string; closed: boolean }
 
 /** A change that the routes path/review and path/sign build from parameters and body. */
 export interface Draft { path: string; parameters: Record<string, string>; body: unknown }
 
-export interface DraftReview { draft_id: string; summary: string; diff: string; warnings?: string[]; competitors?: { summary: string; diff: string }[] }
+export interface DraftReview {
+  draft_id: string;
+  change_id: string;
+  summary: string;
+  diff: string;
+  has_withdrawals: boolean;
+  lifted_freezes?: Freeze[];
+  warnings?: string[];
+  competitors?: { summary: string; diff: string }[];
+}
 
 export interface NodeStatus {
   node: string;
@@ -168,6 +217,11 @@ export interface Routes {
   "former-people": FormerPeople;
   policy: PolicyResponse;
   health: Health;
+  balances: Page<Balance>;
+  spending: Spending;
+  freezes: Freeze[];
+  "waiting-changes": Page<Change>;
+  [details: `discarded-changes/${string}/details`]: DiscardDetails;
   [diff: `changes/${string}/diff`]: { diff: string };
 }
 

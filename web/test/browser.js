@@ -33,14 +33,20 @@ export const getStatus = (wallet, requestId) => JSON.parse(fixture.run(`show ${w
 export const createWallets = (ids, dailyCap) =>
   fixture.run(`wallet create ${ids} --agent agent --payee ${PAYEE} --per-payment-limit 2000 --daily-cap ${dailyCap} --approval-above 900`);
 
+/** @type {(wallet: string) => Record<string, unknown>} */
+export const readPolicy = (wallet) => JSON.parse(fixture.run(`policy show --json ${wallet}`.trim()));
+
+/** @type {(name: string) => string} */
+export const readPublicKey = (name) => /[0-9a-f]{64}/.exec(fixture.run(`key show ${name} --json`))?.[0] ?? "";
+
 /**
  * @param {string} wallet Empty for the business.
  * @param {Record<string, unknown>} fields
  */
-export function editPolicy(wallet, fields, exitCode = 0) {
-  const policy = JSON.parse(fixture.run(`policy show --json ${wallet}`.trim()));
+export function editPolicy(wallet, fields, exitCode = 0, key = "admin") {
+  const policy = readPolicy(wallet);
   writeFileSync(join(fixture.directory, "policy.json"), JSON.stringify({ ...policy, ...fields }));
-  return fixture.run(`policy apply --json --file policy.json --base-version ${policy.version} ${wallet}`.trim(), exitCode);
+  return fixture.run(`policy apply --json --key ${key} --file policy.json --base-version ${policy.version} ${wallet}`.trim(), exitCode);
 }
 
 /** @type {(name: string) => Promise<void>} */
@@ -75,10 +81,10 @@ export async function loadPage(hash) {
 }
 
 /** @param {string} name */
-export async function saveScreenshot(name, target = page) {
+export async function saveScreenshot(name, target = page, isFullPage = false) {
   if (!process.env.SCREENSHOT_DIRECTORY) return;
   await target.locator('.guarded[aria-disabled="true"]').first().waitFor({ state: "detached" });
-  await target.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`) });
+  await target.screenshot({ path: join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: isFullPage });
 }
 
 /**

@@ -1,16 +1,13 @@
 // The policy editor and the lists, while other admins and agents change the ledger. These tests share one cluster and run in order.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { clickButton, createWallets, editPolicy, fixture, loadPage, openConsole, page, registerHooks, sendPayment } from "./browser.js";
+import { clickButton, createWallets, editPolicy, fixture, loadPage, openConsole, page, readPolicy, registerHooks, sendPayment } from "./browser.js";
 import { EXIT_PENDING, EXIT_REFUSED, PAYEE, UNLISTED_PAYEE } from "./fixture.js";
 
 registerHooks(async () => {
   await openConsole("admin");
   createWallets("frozen edited conflict payees names tiers empty", "5000");
 });
-
-/** @type {(wallet: string) => Record<string, unknown>} */
-const readPolicy = (wallet) => JSON.parse(fixture.run(`policy show --json ${wallet}`.trim()));
 
 const findDailyCap = () => page.getByLabel("Daily cap", { exact: true });
 

@@ -28,6 +28,16 @@ registerHooks(async () => {
   phone = await enrollAdmin("treasurer");
 });
 
+test("a passkey is told that only a key file creates wallets, adds agents and withdraws", async () => {
+  await phone.openLink("#new-wallet");
+  await phone.waitForText("A passkey cannot create a wallet.");
+  await phone.openLink("#policy?wallet=purchasing");
+  await phone.waitForText("A passkey cannot withdraw.");
+  await phone.waitForText("A passkey can revoke an agent, and cannot add one.");
+  await phone.waitForText("$0.00");
+  await phone.checkLayout("manage");
+});
+
 test("a reload keeps the enrollment link and its code", async () => {
   const newPhone = await Phone.create(origin);
   const { link, code } = await newPhone.createPasskey("buyer");

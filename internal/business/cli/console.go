@@ -29,7 +29,9 @@ because other users can read a browser's command line.`,
 		if err != nil {
 			return err
 		}
-		server, err := console.Listen(s.ctx, console.Config{Client: s.client, ClusterID: s.profile.ClusterID, Business: s.business, Balances: balances, Port: *port})
+		server, err := console.Listen(s.ctx, console.Config{
+			Client: s.client, ClusterID: s.profile.ClusterID, Business: s.business, Balances: balances, SendWithdrawal: s.newWithdrawalSender(urls), Port: *port,
+		})
 		if err != nil {
 			return err
 		}

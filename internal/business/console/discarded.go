@@ -48,7 +48,7 @@ func (c *caller) addCompetitors(ctx context.Context, d *draft, result *draftRevi
 		}
 		other := competitor{Summary: review.Summarize(&pending)}
 		if pending.Kind == d.change.Kind {
-			if other.Diff, err = c.diffDraft(ctx, &draft{&pending, d.base}); err != nil {
+			if other.Diff, err = c.diffDraft(ctx, &draft{change: &pending, base: d.base}); err != nil {
 				return err
 			}
 		}
@@ -84,4 +84,54 @@ func (c *caller) listDiscardedChanges(request *http.Request) (any, error) {
 		page.Items, page.NextCursor = page.Items[:discardedPageSize], fmt.Sprint(offset+discardedPageSize)
 	}
 	return page, nil
+}
+
+// discardDetails explains a discarded edit.
+type discardDetails struct {
+	// Diff and Edits are empty unless the cluster has kept the edit's policy.
+	Diff  string   `json:"diff"`
+	Edits []string `json:"edits"`
+	// Freeze is set if a freeze took the edit's version.
+	Freeze *freezeSummary `json:"freeze,omitzero"`
+}
+
+func (c *caller) getDiscardDetails(request *http.Request) (any, error) {
+	ctx := request.Context()
+	discarded, err := c.Client.GetDiscardedChange(ctx, c.Business, request.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	edit := &api.Change{ID: discarded.ID, Kind: discarded.Kind, Wallet: discarded.Wallet, BusinessPolicy: discarded.BusinessPolicy, WalletPolicy: discarded.WalletPolicy}
+	version := discarded.Version
+	if isEdit(edit) {
+		version, err = getVersion(edit), review.Verify(c.Business, edit)
+	}
+	var details discardDetails
+	if err != nil || version == 0 {
+		return details, err
+	}
+	var base, successor policyVersion
+	for base, err = range c.listPolicyVersions(ctx, discarded.Wallet) {
+		if err != nil || base.number < version {
+			break
+		}
+		successor = base
+	}
+	if err != nil || base.number != version-1 {
+		return details, err
+	}
+	if isEdit(edit) {
+		details.Diff, err = c.diffDraft(ctx, &draft{change: edit, base: currentPolicy{Business: base.BusinessPolicy, Wallet: base.WalletPolicy}})
+		if err == nil {
+			details.Edits, err = listEdits(base.Change, edit)
+		}
+	}
+	if err != nil || discarded.Reason != api.DiscardSuperseded || !successor.isFrozen || successor.Cause != (api.Hash{}) {
+		return details, err
+	}
+	if edits, err := listEdits(base.Change, successor.Change); err != nil || len(edits) > 0 && !slices.Equal(edits, []string{"freeze"}) {
+		return details, err
+	}
+	details.Freeze, err = c.summarizeFreeze(ctx, successor.Change)
+	return details, err
 }

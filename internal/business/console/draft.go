@@ -1,18 +1,23 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/cli/display"
 	"github.com/cuvane/cuvane/internal/business/cli/policyfile"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/core/ledger/record"
@@ -24,6 +29,7 @@ type currentPolicy struct {
 	Business *api.BusinessPolicy `json:"business_policy,omitzero"`
 	Wallet   *api.WalletPolicy   `json:"wallet_policy,omitzero"`
 	Chain    api.Chain           `json:"chain,omitzero"`
+	Address  api.Address         `json:"address,omitzero"`
 	IsClosed bool                `json:"closed"`
 
 	version  uint64
@@ -45,7 +51,7 @@ func (c *caller) fetchPolicy(ctx context.Context, walletID string) (currentPolic
 		return currentPolicy{}, err
 	}
 	document := &wallet.Policy
-	return currentPolicy{nil, document, wallet.Chain, wallet.Closed, document.Version, policy.HashWallet(document), document.FreezeID}, nil
+	return currentPolicy{nil, document, wallet.Chain, display.GetFundingAddress(wallet), wallet.Closed, document.Version, policy.HashWallet(document), document.FreezeID}, nil
 }
 
 func (c *caller) getPolicy(request *http.Request) (any, error) {
@@ -61,6 +67,8 @@ func (c *caller) getPolicy(request *http.Request) (any, error) {
 type draft struct {
 	change *api.Change
 	base   currentPolicy
+	// freezeCount is the api.Wallet.FreezeCount of a new withdrawal, so that a freeze after its review stops it.
+	freezeCount *uint64
 }
 
 type draftBuilder func(*caller, *http.Request) (*draft, error)
@@ -95,15 +103,29 @@ func (c *caller) draftEdit(request *http.Request) (*draft, error) {
 		return nil, newInvalidRequest(err)
 	}
 	if wallet != "" {
-		business, err := c.Client.GetBusiness(request.Context(), c.Business)
-		if err != nil {
-			return nil, err
-		} else if err := policy.NewBusiness(business).CheckWallet(change.WalletPolicy); err != nil {
-			return nil, newInvalidRequest(err)
-		}
+		err = c.checkWalletPolicy(request.Context(), change.WalletPolicy)
 	}
 	change.ID = record.ComputeChangeID(c.Business, change)
-	return &draft{change, base}, nil
+	return &draft{change: change, base: base}, err
+}
+
+// checkWalletPolicy returns a problem if document names a group, a list or an approver that the business lacks.
+func (c *caller) checkWalletPolicy(ctx context.Context, document *api.WalletPolicy) error {
+	business, err := c.Client.GetBusiness(ctx, c.Business)
+	if err != nil {
+		return err
+	} else if err := policy.NewBusiness(business).CheckWallet(document); err != nil {
+		return newInvalidRequest(err)
+	}
+	return nil
+}
+
+// getVersion takes an edit.
+func getVersion(change *api.Change) uint64 {
+	if change.BusinessPolicy != nil {
+		return change.BusinessPolicy.Version
+	}
+	return change.WalletPolicy.Version
 }
 
 func editPolicy[P any](current *P, version uint64, values map[string]jsontext.Value, validate func(*P) error) (*P, error) {
@@ -131,29 +153,24 @@ func editPolicy[P any](current *P, version uint64, values map[string]jsontext.Va
 func (c *caller) draftPendingChange(request *http.Request) (*draft, error) {
 	ctx := request.Context()
 	change, err := review.Find(ctx, c.Client.ListChanges(c.Business), request.FormValue("cursor"), c.Business, request.PathValue("id"))
-	var version uint64
 	switch {
 	case hasProblemCode(err, api.ProblemNotFound):
 		return nil, api.NewProblem(api.ProblemVersionConflict, "This change is no longer waiting. It is under History or Discarded.")
 	case err != nil:
 		return nil, err
-	case change.BusinessPolicy != nil:
-		version = change.BusinessPolicy.Version
-	case change.WalletPolicy != nil:
-		version = change.WalletPolicy.Version
-	default:
+	case !isEdit(change):
 		return &draft{change: change}, nil
 	}
 	base, err := c.fetchPolicy(ctx, change.Wallet)
-	if err == nil && base.version+1 != version {
+	if err == nil && base.version+1 != getVersion(change) {
 		return nil, errStaleDraft
 	}
-	return &draft{change, base}, err
+	return &draft{change: change, base: base}, err
 }
 
-// identify returns a text that differs if the change, the policy that it replaces, or the freeze that it lifts does.
+// identify returns a text that differs if the change, the policy that it replaces, or a freeze that it overrides does.
 func (d *draft) identify() string {
-	return fmt.Sprintf("%v.%v.%v", d.change.ID, d.base.hash, d.getLiftedFreeze())
+	return fmt.Sprintf("%v.%v.%v.%d", d.change.ID, d.base.hash, d.getLiftedFreeze(), *cmp.Or(d.freezeCount, new(uint64)))
 }
 
 func (d *draft) getLiftedFreeze() *api.Hash {
@@ -166,9 +183,14 @@ func (d *draft) getLiftedFreeze() *api.Hash {
 type draftReview struct {
 	// DraftID is the parameter draft_id of the call that signs the draft.
 	DraftID  string   `json:"draft_id"`
+	ChangeID api.Hash `json:"change_id"`
 	Summary  string   `json:"summary"`
 	Diff     string   `json:"diff"`
 	Warnings []string `json:"warnings,omitempty"`
+	// HasWithdrawals says that the quorum only authorizes the change's withdrawals, which an admin must then send.
+	HasWithdrawals bool `json:"has_withdrawals"`
+	// LiftedFreezes are those of a policy that the change unfreezes, newest first.
+	LiftedFreezes []freezeSummary `json:"lifted_freezes,omitempty"`
 	// Competitors are the first of the pending changes that end if this one takes effect.
 	Competitors []competitor `json:"competitors,omitempty"`
 }
@@ -181,7 +203,7 @@ func (c *caller) diffDraft(ctx context.Context, d *draft) (string, error) {
 		return policyfile.Diff(d.base.Wallet, d.change.WalletPolicy)
 	}
 	diff, _, err := review.Diff(ctx, c.Client, c.Business, d.change)
-	return diff, err
+	return formatBatchPayees(d.change) + diff, err
 }
 
 func reviewDraft(buildDraft draftBuilder) handler {
@@ -193,13 +215,22 @@ func reviewDraft(buildDraft draftBuilder) handler {
 		if err := c.checkPasskeyScope(d); err != nil {
 			return nil, api.NewProblem(api.ProblemInvalidRequest, "Only a key file can sign this change, because %v.", err)
 		}
-		result := draftReview{DraftID: d.identify(), Summary: review.Summarize(d.change)}
+		result := draftReview{DraftID: d.identify(), ChangeID: d.change.ID, Summary: review.Summarize(d.change)}
+		result.HasWithdrawals = d.change.Withdrawal != nil || d.change.Batch != nil && len(d.change.Batch.Withdrawals) > 0
 		if result.Diff, err = c.diffDraft(request.Context(), d); err != nil {
 			return nil, err
+		}
+		if result.HasWithdrawals || d.change.BusinessPolicy != nil {
+			if err := c.addDelayWarning(request.Context(), d, &result); err != nil {
+				return nil, err
+			}
 		}
 		err = c.addCompetitors(request.Context(), d, &result)
 		if err != nil || d.getLiftedFreeze() == nil {
 			return result, err
+		}
+		if result.LiftedFreezes, err = c.fetchFreezes(request.Context(), d.change.Wallet); err != nil {
+			return nil, err
 		}
 		freeze, err := review.FindRecoveryFreeze(request.Context(), c.Client, c.Business)
 		if freeze != nil {
@@ -209,24 +240,59 @@ func reviewDraft(buildDraft draftBuilder) handler {
 	}
 }
 
-// voteResult says how many more admins must sign a change.
+// addDelayWarning takes a withdrawal, a batch or an edit of the business.
+func (c *caller) addDelayWarning(ctx context.Context, d *draft, result *draftReview) (err error) {
+	document := d.base.Business
+	if document == nil {
+		if document, err = c.Client.GetBusiness(ctx, c.Business); err != nil {
+			return err
+		}
+	}
+	if business := policy.NewBusiness(document); d.change.NotBefore.IsZero() && business.DelaysChange(d.change, max(business.GetQuorum(), len(d.change.SentBy))) {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("After its quorum, this change waits for the withdrawal delay of %s, and an admin must then sign it again.",
+			time.Duration(document.WithdrawalDelaySeconds)*time.Second))
+	}
+	return nil
+}
+
+// voteResult is zero for a change that has taken effect.
 type voteResult struct {
 	MissingVoteCount int `json:"missing_votes"`
+	// NotBefore is the end of the delay of a change that has its quorum.
+	NotBefore time.Time `json:"not_before,omitzero"`
 }
 
 // signDraft builds the draft again, and signs it only if it is the one that the admin has reviewed.
 func signDraft(buildDraft draftBuilder) handler {
 	return func(c *caller, request *http.Request) (any, error) {
+		draftID := request.URL.Query().Get("draft_id")
 		d, err := buildDraft(c, request)
-		if err != nil {
-			return nil, err
-		} else if d.identify() != request.FormValue("draft_id") {
-			return nil, errStaleDraft
+		if err == nil && d.identify() != draftID {
+			err = errStaleDraft
 		}
-		err = review.Send(request.Context(), c.Client.WithBaseHash(d.base.hash), c.Business, d.change, d.getLiftedFreeze())
+		if hasProblemCode(err, api.ProblemVersionConflict) && c.hasTakenEffect(request.Context(), draftID) {
+			return voteResult{}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		sender := c.Client.WithBaseHash(d.base.hash)
+		if d.freezeCount != nil {
+			sender = sender.WithFreezeCount(*d.freezeCount)
+		}
+		err = review.Send(request.Context(), sender, c.Business, d.change, d.getLiftedFreeze())
 		if pending, isPending := errors.AsType[*client.PendingChangeError](err); isPending {
-			return voteResult{max(pending.Change.Required-len(pending.Change.SentBy), 1)}, nil
+			return voteResult{max(pending.Change.Required-len(pending.Change.SentBy), 1), pending.Change.NotBefore}, nil
 		}
 		return voteResult{}, err
 	}
+}
+
+// hasTakenEffect reports whether the recent history has the draft's change, as it does after a vote whose answer was lost.
+// It ignores the kinds whose ID can recur, because an earlier occurrence says nothing about this one.
+func (c *caller) hasTakenEffect(ctx context.Context, draftID string) bool {
+	changeID, _, _ := strings.Cut(draftID, ".")
+	page, err := c.Client.ListHistory(c.Business, "").GetPage(ctx, "", changePageSize)
+	return err == nil && slices.ContainsFunc(page.Items, func(change api.Change) bool {
+		return change.ID.String() == changeID && (isEdit(&change) || change.Kind == api.ChangeCreateWallets || change.Kind == api.ChangeCloseWallet)
+	})
 }

@@ -6,7 +6,9 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -27,8 +29,10 @@ type caller struct {
 	ClusterID api.Hash
 	Business  string
 	Balances  *balance.Reader
-	IsPasskey bool
-	freezes   *freezeRetrier
+	// SendWithdrawal is nil for a passkey.
+	SendWithdrawal WithdrawalSender
+	IsPasskey      bool
+	freezes        *freezeRetrier
 }
 
 // A handler returns the body of a call: a bodyWriter, or a value to encode as JSON.
@@ -37,26 +41,35 @@ type handler func(*caller, *http.Request) (any, error)
 // A bodyWriter writes a CSV body of any size.
 type bodyWriter func(io.Writer) error
 
-// routes has the page's calls. Each but the diff and the export ends within callTimeout.
+// routes has the page's calls. Each but the diff, the export, the spending and the sending of a withdrawal ends within callTimeout.
 var routes = map[string]handler{
-	"GET /api/session":              (*caller).getSession,
-	"GET /api/budget":               limitDuration((*caller).getBudget),
-	"GET /api/wallets":              limitDuration((*caller).listWallets),
-	"GET /api/balances":             limitDuration((*caller).listBalances),
-	"GET /api/payments":             limitDuration((*caller).listPayments),
-	"GET /api/export":               (*caller).exportDay,
-	"GET /api/policy":               limitDuration((*caller).getPolicy),
-	"POST /api/policy/review":       limitDuration(reviewDraft((*caller).draftEdit)),
-	"GET /api/changes":              limitDuration((*caller).listChanges),
-	"GET /api/changes/{id}/diff":    (*caller).getDiff,
-	"POST /api/changes/{id}/review": limitDuration(reviewDraft((*caller).draftPendingChange)),
-	"GET /api/discarded-changes":    limitDuration((*caller).listDiscardedChanges),
-	"GET /api/former-people":        limitDuration((*caller).getFormerPeople),
-	"GET /api/health":               limitDuration((*caller).getHealth),
+	"GET /api/session":                        (*caller).getSession,
+	"GET /api/budget":                         limitDuration((*caller).getBudget),
+	"GET /api/wallets":                        limitDuration((*caller).listWallets),
+	"GET /api/balances":                       limitDuration((*caller).listBalances),
+	"GET /api/payments":                       limitDuration((*caller).listPayments),
+	"GET /api/export":                         (*caller).exportDay,
+	"GET /api/policy":                         limitDuration((*caller).getPolicy),
+	"POST /api/policy/review":                 limitDuration(reviewDraft((*caller).draftEdit)),
+	"GET /api/changes":                        limitDuration((*caller).listChanges),
+	"GET /api/changes/{id}/diff":              (*caller).getDiff,
+	"POST /api/changes/{id}/review":           limitDuration(reviewDraft((*caller).draftPendingChange)),
+	"GET /api/discarded-changes":              limitDuration((*caller).listDiscardedChanges),
+	"GET /api/discarded-changes/{id}/details": limitDuration((*caller).getDiscardDetails),
+	"GET /api/waiting-changes":                limitDuration((*caller).listWaitingChanges),
+	"GET /api/freezes":                        limitDuration((*caller).listFreezes),
+	"GET /api/spending":                       (*caller).getSpending,
+	"POST /api/creation/review":               limitDuration(reviewDraft((*caller).draftCreation)),
+	"POST /api/withdrawal/review":             limitDuration(reviewDraft((*caller).draftWithdrawal)),
+	"GET /api/former-people":                  limitDuration((*caller).getFormerPeople),
+	"GET /api/health":                         limitDuration((*caller).getHealth),
 
 	"POST /api/wallets/{wallet}/payments/{request_id}/approvals": requireDeadline((*caller).decidePayment),
 	"POST /api/freeze":            requireDeadline((*caller).freezePolicy),
 	"POST /api/policy/sign":       requireDeadline(signDraft((*caller).draftEdit)),
+	"POST /api/creation/sign":     requireDeadline(signDraft((*caller).draftCreation)),
+	"POST /api/withdrawal/sign":   requireDeadline(signDraft((*caller).draftWithdrawal)),
+	"POST /api/changes/{id}/send": endAtDeadline((*caller).sendWithdrawal),
 	"POST /api/changes/{id}/sign": requireDeadline(signDraft((*caller).draftPendingChange)),
 }
 
@@ -89,10 +102,12 @@ type pageSettings struct {
 	IsHosted  bool     `json:"hosted"`
 }
 
-// requireDeadline wraps a call that changes state. It sends nothing after the parameter deadline, a Unix time in
+func requireDeadline(handle handler) handler { return limitDuration(endAtDeadline(handle)) }
+
+// endAtDeadline wraps a call that changes state. It sends nothing after the parameter deadline, a Unix time in
 // milliseconds: the page has given up by then, and the person may have decided otherwise.
-func requireDeadline(handle handler) handler {
-	return limitDuration(func(c *caller, request *http.Request) (any, error) {
+func endAtDeadline(handle handler) handler {
+	return func(c *caller, request *http.Request) (any, error) {
 		deadline, err := strconv.ParseInt(request.URL.Query().Get("deadline"), 10, 64)
 		if err != nil || deadline <= time.Now().UnixMilli() {
 			return nil, api.NewProblem(api.ProblemInvalidRequest, "the call did not reach the console's server before its deadline")
@@ -100,7 +115,7 @@ func requireDeadline(handle handler) handler {
 		ctx, cancel := context.WithDeadline(request.Context(), time.UnixMilli(deadline))
 		defer cancel()
 		return handle(c, request.WithContext(ctx))
-	})
+	}
 }
 
 func (c *caller) getBudget(request *http.Request) (any, error) {
@@ -131,10 +146,24 @@ type walletSummary struct {
 	IsFeeCapExhausted     bool  `json:"fee_cap_exhausted"`
 }
 
+// listWallets takes a part of an ID, or an address. The cluster has no index of addresses, so the page reads on until it has a match.
 func (c *caller) listWallets(request *http.Request) (any, error) {
-	page, err := fetchWalletPage(request.Context(), c.Client.SearchWallets(c.Business, request.FormValue("search")).GetPage, request.FormValue("cursor"))
+	search := request.FormValue("search")
+	wallets := c.Client.SearchWallets(c.Business, search)
+	address, addressError := api.ParseAddress(search)
+	if addressError == nil {
+		wallets = c.Client.ListWallets(c.Business, "")
+	}
+	page, err := fetchWalletPage(request.Context(), wallets.GetPage, request.FormValue("cursor"))
 	if err != nil {
 		return nil, err
+	} else if addressError == nil {
+		page.Items = slices.DeleteFunc(page.Items, func(wallet api.Wallet) bool {
+			return wallet.Address != address && !strings.Contains(strings.ToLower(wallet.ID), strings.ToLower(search))
+		})
+		if len(page.Items) == 1 && page.Items[0].Address == address {
+			page.NextCursor = ""
+		}
 	}
 	return convertPage(page, func(wallet *api.Wallet) walletSummary {
 		return walletSummary{

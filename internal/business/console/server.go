@@ -41,16 +41,17 @@ var securityHeaders = map[string]string{
 // Config describes a console.
 type Config struct {
 	// Client signs with an admin's or an approver's key.
-	Client    *client.Client
-	ClusterID api.Hash
-	Business  string
-	Balances  *balance.Reader
+	Client         *client.Client
+	ClusterID      api.Hash
+	Business       string
+	Balances       *balance.Reader
+	SendWithdrawal WithdrawalSender
 	// Port is 0 for a free port.
 	Port uint16
 }
 
 func (c *Config) newCaller() *caller {
-	return &caller{Client: c.Client, ClusterID: c.ClusterID, Business: c.Business, Balances: c.Balances}
+	return &caller{Client: c.Client, ClusterID: c.ClusterID, Business: c.Business, Balances: c.Balances, SendWithdrawal: c.SendWithdrawal}
 }
 
 // Server is a console that listens on 127.0.0.1.

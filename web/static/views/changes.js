@@ -6,11 +6,14 @@ import {
 } from "../components.js";
 import { createDiff } from "../diff.js";
 import { setItemKey } from "../focus.js";
+import { formatTime } from "../format.js";
 import { createActionButton, createStatus } from "../forms.js";
-import { awaitWithNames, createKeyLabel, isOwnKey } from "../names.js";
+import { awaitWithNames, createKeyLabel, formatKey, isOwnKey } from "../names.js";
 import { PagedList, scheduleRefresh } from "../paging.js";
 import { openReviewDialog } from "../review.js";
 import { createDiscardedList } from "./discarded.js";
+import { markDelay } from "./waiting.js";
+import { openSendDialog } from "./withdrawal.js";
 
 /** A diff may have to search a long history for the previous version. */
 const DIFF_TIMEOUT_MS = 60_000;
@@ -51,11 +54,14 @@ function createChangeList(parameters, emptyText, isAdmin) {
   /** @type {PagedList<Change>} */
   const list = new PagedList({
     name: parameters.state ?? "history",
-    fetchPage: (cursor) => awaitWithNames(fetchResource("changes", { ...parameters, cursor })),
+    fetchPage: async (cursor) => {
+      const page = await awaitWithNames(fetchResource("changes", { ...parameters, cursor }));
+      return { ...page, items: page.items.map(markDelay) };
+    },
     renderItems: (changes, cursor) => {
       elements = new Map(changes.map((change) => {
         const key = JSON.stringify([change, cursor]);
-        return [key, elements.get(key) ?? createChange(change, { ...parameters, cursor }, isAdmin)];
+        return [key, elements.get(key) ?? (change.kind === "repeated_freeze" ? createRepeatedFreeze(change) : createChange(change, { ...parameters, cursor }, isAdmin))];
       }));
       /** @param {boolean} isObsolete */
       const selectElements = (isObsolete) => [...elements.values()].filter((_, index) => changes[index]?.obsolete === isObsolete);
@@ -70,6 +76,15 @@ function createChangeList(parameters, emptyText, isAdmin) {
 
 /**
  * @param {Change} change
+ * @returns {HTMLElement}
+ */
+function createRepeatedFreeze({ summary, sent_by: keys, time }) {
+  return setItemKey(createElement("article", "card padded row fill",
+    createElement("span", {}, `${summary} by ${keys.map(formatKey).join()}`), createElement("span", "muted", createTime(time))), `${summary}/${keys.join()}`);
+}
+
+/**
+ * @param {Change} change
  * @param {Record<string, string>} parameters Those of the page that holds change.
  * @param {boolean} isAdmin
  * @returns {HTMLElement}
@@ -79,16 +94,25 @@ function createChange(change, parameters, isAdmin) {
   const canBeSigned = isPending && !change.obsolete;
   const hasCommand = canBeSigned && (!isHosted() || change.needs_key_file);
   const body = createElement("div");
+  const senders = [...change.removed_proposer ? [createElement("span", {}, createKeyLabel(change.removed_proposer), " (removed)")] : [], ...change.sent_by.map(createKeyLabel)];
+  const canBeSent = isAdmin && !isHosted() && ["authorized", "approved", "signing", "signed"].includes(change.withdrawal_status ?? "");
   const fields = createFields({
-    "Sent by": change.required > 0 || change.from_platform ? createElement("span", "row", ...change.sent_by.map(createKeyLabel)) : "–",
+    "Sent by": change.required > 0 || change.from_platform ? createElement("span", "row", ...senders) : "–",
+    ...change.cause && { "Follows from": createElement("code", {}, change.cause) },
     [hasCommand ? "To co-sign" : "ID"]: createElement("code", {}, hasCommand ? `cuvane change sign ${change.id}` : change.id),
   });
   const details = createElement("details", "card",
     createElement("summary", {}, change.summary, createElement("span", "row muted",
       change.withdrawal_status ? createBadge(...WITHDRAWAL_BADGES[change.withdrawal_status] ?? ["Unknown whether it was signed", "bad"]) : "",
+      change.cause && change.kind !== "wallet_policy" ? createBadge("Part of a batch", "") : "",
+      canBeSigned && change.not_before ? createBadge(change.isDelayed ? `Delayed until ${formatTime(change.not_before)}` : "The delay has ended", "bad") : "",
+      change.removed_proposer ? createBadge(`Sent by ${formatKey(change.removed_proposer)} (removed)`, "bad") : "",
       createBadge(describeSenders(change), canBeSigned ? "warning" : ""),
       createTime(change.time))),
-    body, createElement("dl", "fields padded small", ...fields), canBeSigned && isAdmin ? createCosignControl(change, parameters) : "");
+    body, createElement("dl", "fields padded small", ...fields), canBeSigned && isAdmin ? createCosignControl(change, parameters) : "",
+    canBeSent ? createElement("div", "cosign row end",
+      createElement("button", { className: change.withdrawal_status === "signed" ? "" : "primary", onclick: () => openSendDialog(change) },
+        change.withdrawal_status === "signed" ? "Check or resend" : "Send")) : "");
   let hasFailed = false;
   /** @param {unknown} error */
   const createFailureNotice = (error) => {
@@ -123,10 +147,12 @@ function describeSenders(change) {
  * @returns {HTMLElement}
  */
 function createCosignControl(change, parameters) {
+  if (change.sent_by.length === 0) return createElement("p", "cosign muted", "No present admin has signed this change. If it is still needed, make it again.");
+  if (change.isDelayed) return createElement("p", "cosign muted", "It takes effect when an admin signs it again after the delay. Until then, a freeze cancels it.");
   // After the quorum is lowered, a change with enough votes waits for any admin's next one.
   if (change.sent_by.some(isOwnKey) && change.sent_by.length < change.required) return createElement("p", "cosign muted", "You have signed this change.");
   if (change.needs_key_file) return createElement("p", "cosign muted", "Only a key file can co-sign this change.");
   const status = createStatus();
   const openDialog = () => openReviewDialog("Co-sign this change?", [{ path: `changes/${change.id}`, parameters, body: {} }], reloadView);
-  return createElement("div", "cosign stack", status, createElement("div", "row end", createActionButton("Co-sign", { className: "primary" }, status, openDialog)));
+  return createElement("div", "cosign stack", status, createElement("div", "row end", createActionButton(change.not_before ? "Sign again" : "Co-sign", { className: "primary" }, status, openDialog)));
 }

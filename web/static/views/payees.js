@@ -3,7 +3,7 @@ import { createActionButton, createField, createSection, createStatus, createTex
 
 /** A list can have 50,000 payees. */
 const MAX_ROW_COUNT = 20;
-const ADDRESS_PATTERN = /^(0x[0-9a-fA-F]{40}|[1-9A-HJ-NP-Za-km-z]{32,44})$/;
+export const ADDRESS_PATTERN = /^(0x[0-9a-fA-F]{40}|[1-9A-HJ-NP-Za-km-z]{32,44})$/;
 
 /** @type {(address: string) => string} Base addresses are equal in any case. */
 const normalizeAddress = (address) => address.startsWith("0x") ? address.toLowerCase() : address;
@@ -23,6 +23,11 @@ export function createPayeeEditor({ title, addresses, names, isEditable }) {
   const [addressInput, nameInput] = [createTextInput(), createTextInput({ maxLength: 100, placeholder: "Optional" })];
   /** @type {{ address: string, name: string } | undefined} What Rename has copied into the form. */
   let renamedPayee;
+  /** @type {Map<string, string>} The names that this editor has replaced, or "". The removal of a row restores its name. */
+  const originalNames = new Map();
+
+  /** @type {(address: string, name: string) => unknown} */
+  const setName = (address, name) => name ? (names[address] = name) : delete names[address];
 
   function clearForm() {
     addressInput.value = nameInput.value = "";
@@ -44,6 +49,8 @@ export function createPayeeEditor({ title, addresses, names, isEditable }) {
     const name = names[address];
     const removePayee = () => {
       for (let index; (index = addresses.indexOf(address)) >= 0;) addresses.splice(index, 1);
+      setName(address, originalNames.get(address) ?? names[address] ?? "");
+      originalNames.delete(address);
       if (normalizeAddress(addressInput.value.trim()) === normalizeAddress(address)) clearForm();
       renderRows();
     };
@@ -67,8 +74,8 @@ export function createPayeeEditor({ title, addresses, names, isEditable }) {
     const address = [...addresses, ...Object.keys(names)].find((known) => normalizeAddress(known) === normalizeAddress(typed)) ?? typed;
     const copiedName = renamedPayee?.address === address ? renamedPayee.name : "";
     if (name !== copiedName) {
-      if (name) names[address] = name;
-      else delete names[address];
+      if (!originalNames.has(address)) originalNames.set(address, names[address] ?? "");
+      setName(address, name);
     }
     if (!addresses.includes(address)) addresses.push(address);
     clearForm();

@@ -1,14 +1,15 @@
-/** @import { Payment, ViewContext } from "../types.js" */
-import { fetchResource } from "../api.js";
+/** @import { Page, Payment, ViewContext } from "../types.js" */
+import { fetchResource, ProblemError } from "../api.js";
 import {
   createBadge, createElement, createFilters, createSearchInput, createShortCode, createTable, createTime, createUntrustedText, createView,
   createWalletLink,
 } from "../components.js";
 import { createApproverList, FAILURE_HINT } from "../decision.js";
 import { formatChain, formatCode, formatDollars, formatQuantity } from "../format.js";
-import { awaitWithNames, createKeyLabel, createPayeeName } from "../names.js";
+import { awaitWithNames, createKeyLabel, createPayeeName, findPayees } from "../names.js";
 import { PagedList, scheduleRefresh } from "../paging.js";
 import { describeReason } from "../reason.js";
+import { ADDRESS_PATTERN } from "./payees.js";
 
 const STATUS_TONES = new Map([
   ["signed", "good"], ["refused", "bad"], ["failed", "bad"], ["pending_approval", "warning"], ["approved", ""], ["signing", ""],
@@ -16,6 +17,8 @@ const STATUS_TONES = new Map([
 
 /** A search is costly, so a page without open payments is refreshed only after this multiple of the time that its load took. */
 const REFRESH_DELAY_FACTOR = 10;
+
+const MAX_CHOICE_COUNT = 20;
 
 /** RFC 3339 has four digits for the year. */
 const MAX_TIME = Date.parse("9999-12-31T23:59:59.999Z");
@@ -33,13 +36,41 @@ const isFinal = ({ status }) => ["signed", "refused", "failed"].includes(status)
 export function renderPayments({ parameters }) {
   const { first_day: firstDay, last_day: lastDay, ...query } = parameters;
   let [hasOpenPayments, nextRefreshAt] = [false, 0];
+  const choices = createElement("div", "status row choices");
+  /** @type {(name: string, options: [value: string, label: string][]) => string | undefined} Offers links unless there is exactly one option. */
+  const chooseValue = (name, options) => {
+    const links = options.slice(0, MAX_CHOICE_COUNT).map(([value, label]) =>
+      createElement("a", { className: "button", href: `#payments?${new URLSearchParams({ ...parameters, [name]: value })}` }, createUntrustedText(label)));
+    if (options.length > 1 && !choices.hasChildNodes()) choices.append(`Choose a ${name}:`, ...links);
+    return options.length === 1 ? options[0]?.[0] : undefined;
+  };
+  let hasSearchedWallets = false;
+  /** @type {(filter: Record<string, string>) => Promise<Page<Payment>>} Also takes a part of a payee's name, or of a wallet's ID. */
+  const fetchPayments = async (filter) => {
+    if (query.payee && !ADDRESS_PATTERN.test(query.payee) && findPayees(query.payee).length > 0) {
+      const payee = chooseValue("payee", findPayees(query.payee));
+      if (!payee) return { items: [] };
+      query.payee = payee;
+    }
+    try {
+      return await fetchResource("payments", { ...query, ...filter });
+    } catch (error) {
+      if (!query.wallet || hasSearchedWallets || !(error instanceof ProblemError && error.code === "not_found")) throw error;
+      const { items } = await fetchResource("wallets", { search: query.wallet }).catch(() => ({ items: [] }));
+      const wallet = chooseValue("wallet", items.map(({ id }) => [id, id]));
+      if (items.length === 0) throw error;
+      if (!wallet) return { items: [] };
+      [query.wallet, hasSearchedWallets] = [wallet, true];
+      return fetchPayments(filter);
+    }
+  };
   const payments = new PagedList({
     name: "payments",
     fetchPage: async (cursor) => {
       const [since, until] = [formatDayStart(firstDay, 0), formatDayStart(lastDay, 1)];
       if (until && since >= until) throw new RangeError(`The From date ${firstDay} is after the To date ${lastDay}.`);
       const startedAt = performance.now();
-      const page = await awaitWithNames(fetchResource("payments", { ...query, since, until, cursor }));
+      const page = await awaitWithNames(fetchPayments({ since, until, cursor }));
       hasOpenPayments = !page.items.every(isFinal);
       nextRefreshAt = Math.max(nextRefreshAt, startedAt) + REFRESH_DELAY_FACTOR * (performance.now() - startedAt);
       return page;
@@ -52,10 +83,10 @@ export function renderPayments({ parameters }) {
   const status = createElement("select", { name: "status", ariaLabel: "Status" },
     new Option("Any status", ""), ...[...STATUS_TONES.keys()].map((name) => new Option(formatCode(name), name)));
   const filters = createFilters("payments", parameters,
-    createSearchInput("request_id", "Request ID"), createSearchInput("wallet", "Wallet ID"), createSearchInput("payee", "Payee address"), status,
+    createSearchInput("request_id", "Request ID"), createSearchInput("wallet", "Wallet ID"), createSearchInput("payee", "Payee address or name"), status,
     createElement("input", { name: "first_day", type: "date", ariaLabel: "From" }), createElement("input", { name: "last_day", type: "date", ariaLabel: "To" }));
   const { timeZone } = new Intl.DateTimeFormat().resolvedOptions();
-  return createView("Payments", `Open payments, then final ones. Dates are in the time zone ${timeZone}.`, filters, payments.element);
+  return createView("Payments", `Open payments, then final ones. Dates are in the time zone ${timeZone}.`, filters, choices, payments.element);
 }
 
 /**

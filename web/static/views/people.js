@@ -6,6 +6,7 @@ import { createActionButton, createField, createLoadedContent, createSection, cr
 import { computePasskeyCode, decodeBase64, encodeBase64 } from "../passkey.js";
 import { draftRebasedEdit, openReviewDialog, selectSettings } from "../review.js";
 import { createLinkSharing, PERSON_NAME_PROPERTIES } from "../signin.js";
+import { createWaitingEdits } from "./waiting.js";
 
 /** @type {Role[]} */
 const ROLES = ["admin", "approver", "reader"];
@@ -24,7 +25,7 @@ export function renderPeople({ session, parameters }) {
       : await createEnrollment(policy, session.business, location.href).catch(createErrorNotice);
     return [isAdmin ? invitation : "", ...people, createKeyFiles(policy)];
   });
-  return createView("People", "A person counts once, whichever of their devices signs.", "", createElement("div", "narrow", content));
+  return createView("People", "A person counts once, whichever of their devices signs.", "", createElement("div", "narrow stack", createWaitingEdits(""), content));
 }
 
 /**

@@ -1,20 +1,19 @@
 // The editor of a wallet's or the business's limits and payees.
 /** @import { ApprovalTier, BusinessPolicy, Draft, GroupLimits, ViewContext, WalletPolicy } from "../types.js" */
+/** @import { Editor } from "./fields.js" */
 import { fetchResource, ProblemError } from "../api.js";
 import { createElement, createNotice, createView, reloadView } from "../components.js";
 import { createActionButton, createField, createLoadedContent, createSection, createStatus, createTextInput } from "../forms.js";
-import { draftEdit, draftRebasedEdit, openFreezeDialog, openReviewDialog, selectSettings } from "../review.js";
+import { fetchLastFreezeText, openFreezeDialog } from "../freeze.js";
+import { draftEdit, draftRebasedEdit, openReviewDialog, selectSettings } from "../review.js";
+import { hasUnsignedEdits, watchUnsignedEdits } from "../unsigned.js";
+import { createAgentEditor } from "./agents.js";
+import { createAmountField, createGroupField, selectChangedValues, WALLET_LIMITS } from "./fields.js";
+import { createFundsSection } from "./funds.js";
 import { createPayeeEditor } from "./payees.js";
+import { createWaitingEdits } from "./waiting.js";
 
-/** @typedef {{ element: HTMLElement, storeValue: () => void }} Editor storeValue copies the inputs to the edited policy, or throws. */
-
-const WALLET_LIMITS = [
-  { key: "per_payment_limit", label: "Limit for one payment", isRequired: true },
-  { key: "daily_cap", label: "Daily cap", isRequired: true },
-  { key: "rolling_24h_cap", label: "Cap for any 24 hours" },
-  { key: "monthly_cap", label: "Monthly cap" },
-  { key: "payee_daily_cap", label: "Daily cap for each payee" },
-];
+const SUSPENSION_TEXT = "The platform has suspended the business, so no payment is signed. Only the platform can end that. Admins can still withdraw.";
 const UNLISTED_LIMITS = [{ key: "per_payment_limit", label: "One payment to an unlisted payee" }, { key: "daily_cap", label: "Daily cap for unlisted payees" }];
 const TIER_LABELS = { required: "Approvals needed", approvers: "From these people" };
 const BUSINESS_LIMITS = [
@@ -30,23 +29,30 @@ export function renderPolicy({ session, parameters: { wallet = "" } }) {
   const isAdmin = session.roles.includes("admin");
   // The freeze control follows the ledger even while the editor keeps unsigned edits.
   const freezeArea = createElement("div", "stack");
-  let renderedFreeze = "";
+  const fundsArea = createElement("div", "status");
+  let [renderedFreeze, renderedAddress] = ["", /** @type {string | undefined} */ ("")];
   const fetchSettings = async () => {
-    const [response, target] = await Promise.all([fetchResource("policy"), wallet ? fetchResource("policy", { wallet }) : undefined]);
+    const [response, target, budget] = await Promise.all([fetchResource("policy"), wallet ? fetchResource("policy", { wallet }) : undefined, fetchResource("budget")]);
     const business = /** @type {BusinessPolicy} */ (response.business_policy);
     const policy = target?.wallet_policy ?? business;
-    const freeze = JSON.stringify([business.frozen, policy.frozen, policy.version]);
+    const freeze = JSON.stringify([business.frozen, budget.business_suspended, policy.freeze_id, policy.version]);
     if (freeze !== renderedFreeze) {
+      // After an error the control must still appear, and the next refresh reads the freeze again.
+      const lastFreezeText = policy.frozen ? await fetchLastFreezeText(wallet).catch(() => undefined) : "";
       freezeArea.replaceChildren(
-        wallet && business.frozen ? createNotice("The whole business is frozen, so this wallet pays nothing.", "bad") : "", createFreezeControl(wallet, policy, isAdmin, target?.closed));
+        budget.business_suspended ? createNotice(SUSPENSION_TEXT, "bad") : "",
+        wallet && business.frozen ? createNotice("The whole business is frozen, so this wallet pays nothing.", "bad") : "",
+        createFreezeControl(wallet, policy, lastFreezeText ?? "Who froze it last could not be read.", isAdmin, target?.closed));
+      renderedFreeze = lastFreezeText === undefined ? "" : freeze;
     }
-    renderedFreeze = freeze;
+    if (target && target.address !== renderedAddress) fundsArea.replaceChildren(createFundsSection(wallet, (renderedAddress = target.address), isAdmin));
     return { isClosed: target?.closed, business: selectSettings(business), walletPolicy: target?.wallet_policy && selectSettings(target.wallet_policy) };
   };
   const content = createLoadedContent(fetchSettings, ({ isClosed, business, walletPolicy }) =>
-    isClosed ? [createNotice("This wallet is closed, and its policy cannot change.", ""), freezeArea] : [freezeArea, ...createEditor(wallet, business, walletPolicy, isAdmin)]);
+    isClosed ? [createNotice("This wallet is closed, and its policy cannot change.", ""), freezeArea, fundsArea]
+      : [freezeArea, fundsArea, createElement("div", "stack", ...createEditor(wallet, business, walletPolicy, isAdmin))]);
   const subtitle = isAdmin ? "Nothing changes until you review the diff and the admin quorum signs it." : "Only admins can change this policy.";
-  return createView(wallet ? `Wallet ${wallet}` : "Business policy", subtitle, "", createElement("div", "narrow", content));
+  return createView(wallet ? `Wallet ${wallet}` : "Business policy", subtitle, "", createElement("div", "narrow stack", createWaitingEdits(wallet), content));
 }
 
 /**
@@ -68,7 +74,7 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
   if (unlisted) limits.push(...UNLISTED_LIMITS.map(({ key, label }) => createAmountField(unlisted, key, label, true, isEditable)));
   const hasGroupField = editedWallet && (business.groups || editedWallet.group);
   if (hasGroupField) limits.push(createGroupField(editedWallet, Object.keys(business.groups ?? {}), isEditable));
-  const sections = [editedWallet ? createTierEditor(editedWallet, isEditable) : createGroupEditor(editedBusiness, isEditable)];
+  const sections = editedWallet ? [createTierEditor(editedWallet, isEditable), createAgentEditor(editedWallet, isEditable)] : [createGroupEditor(editedBusiness, isEditable)];
 
   /** @returns {Promise<Draft[]>} */
   const buildDrafts = async () => {
@@ -82,10 +88,15 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
   const reviewEdits = async () => openReviewDialog("Sign this edit?", await buildDrafts(), reloadView).catch(throwWithTierLabels);
   const status = createStatus();
   const [sharedLists, internal] = [walletPolicy?.payee_lists, walletPolicy?.internal_transfers];
-  return [
+  const elements = [
     createSection("Limits, in dollars", createElement("div", "grid", ...limits.map(({ element }) => element))),
     ...sections.map(({ element }) => element),
     ...payeeEditors.map(({ element }) => element),
+  ];
+  watchUnsignedEdits(elements, () => [editedBusiness, editedWallet]);
+  return [
+    ...elements,
+    !wallet && business.withdrawal_delay_seconds ? createDelaySection(business.withdrawal_delay_seconds, business.withdrawal_payees ?? []) : "",
     sharedLists ? createElement("p", "muted", "It also pays the business's ", createElement("a", { href: "#policy" }, "shared lists"), `: ${sharedLists.join(", ")}.`) : "",
     internal ? createElement("p", "muted", `It also pays the business's other wallets${internal.wallet_prefix ? ` whose IDs start with "${internal.wallet_prefix}"` : ""}.`) : "",
     wallet ? "" : createElement("p", "muted", "Each wallet has its own limits and payees, under ", createElement("a", { href: "#wallets" }, "its Manage link"), "."),
@@ -93,6 +104,19 @@ function createEditor(wallet, business, walletPolicy, isEditable) {
       createElement("button", { onclick: reloadView }, "Discard"),
       createActionButton("Review changes", { className: "primary" }, status, reviewEdits))) : "",
   ];
+}
+
+/**
+ * @param {number} seconds
+ * @param {string[]} payees
+ * @returns {HTMLElement}
+ */
+function createDelaySection(seconds, payees) {
+  const duration = seconds % 3600 === 0 ? `${seconds / 3600} h` : `${seconds.toLocaleString("en-US")} s`;
+  return createSection("Withdrawal delay",
+    createElement("p", {}, `A withdrawal waits ${duration} after its quorum${payees.length > 0 ? ", unless it goes to one of these addresses:" : "."}`),
+    ...payees.map((payee) => createElement("code", {}, payee)),
+    createElement("p", "muted", "An edit on this page keeps both settings. To change them, use ", createElement("code", {}, "cuvane policy apply"), "."));
 }
 
 /**
@@ -139,19 +163,6 @@ function createTierEditor(policy, isEditable) {
 }
 
 /**
- * @param {WalletPolicy} policy
- * @param {string[]} names The business's groups.
- * @param {boolean} isEditable
- * @returns {Editor}
- */
-function createGroupField(policy, names, isEditable) {
-  const options = [...new Set(["", ...names.sort(), policy.group ?? ""])].map((name) =>
-    createElement("option", { value: name, selected: name === (policy.group ?? "") }, name || "(no group)"));
-  const select = createElement("select", { disabled: !isEditable }, ...options);
-  return { element: createField("Group whose caps it shares", select), storeValue: () => (policy.group = select.value || undefined) };
-}
-
-/**
  * @param {BusinessPolicy} policy
  * @param {boolean} isEditable
  * @returns {Editor}
@@ -186,59 +197,25 @@ function createGroupEditor(policy, isEditable) {
 }
 
 /**
- * @param {Record<string, unknown>} original
- * @param {Record<string, unknown>} edited
- * @returns {Record<string, unknown>} The values of edited that differ, and null for those that are undefined.
- */
-function selectChangedValues(original, edited) {
-  return Object.fromEntries(Object.entries(edited).filter(([key, value]) => JSON.stringify(value) !== JSON.stringify(original[key])).map(([key, value]) => [key, value ?? null]));
-}
-
-/**
- * @param {string} text Dollars, with or without "$" and commas between thousands.
- * @param {string} label
- * @returns {string} The API's form, with six decimals.
- */
-function parseDollars(text, label) {
-  const [, dollars, fraction = ""] = /^\$?\s*(\d+|[1-9]\d{0,2}(?:,\d{3})+)(?:\.(\d{1,6}))?$/.exec(text) ?? [];
-  if (!dollars) throw new RangeError(`${label}: "${text.slice(0, 40)}" must be dollars, such as 1500 or 1,500.25.`);
-  return `${BigInt(dollars.replaceAll(",", ""))}.${fraction.padEnd(6, "0")}`;
-}
-
-/**
- * @param {Record<string, unknown>} target
- * @param {string} key
- * @param {string} label
- * @param {boolean} isRequired
- * @param {boolean} isEditable
- * @returns {Editor} The editor of target[key].
- */
-function createAmountField(target, key, label, isRequired, isEditable) {
-  const input = createTextInput({ value: String(target[key] ?? "").replace(/0000$/, ""), inputMode: "decimal", placeholder: isRequired ? "" : "No cap", readOnly: !isEditable });
-  const storeValue = () => {
-    const text = input.value.trim();
-    target[key] = text || isRequired ? parseDollars(text, label) : undefined;
-  };
-  return { element: createField(label, input), storeValue };
-}
-
-/**
  * @param {string} wallet
  * @param {{ version: number, frozen: boolean }} policy
+ * @param {string} lastFreezeText
  * @param {boolean} isEditable
  * @param {boolean} [isClosed]
  * @returns {HTMLElement}
  */
-function createFreezeControl(wallet, { version, frozen }, isEditable, isClosed) {
+function createFreezeControl(wallet, { version, frozen }, lastFreezeText, isEditable, isClosed) {
   const [status, target] = [createStatus(), wallet ? "wallet" : "business"];
+  const openDialog = () => openFreezeDialog(wallet, () => hasUnsignedEdits() || reloadView(), frozen ? lastFreezeText : undefined);
   // A freeze of a frozen target stops its withdrawals and the votes to lift it.
   const buttons = createElement("div", "row",
-    createElement("button", { className: frozen ? "" : "primary bad", onclick: () => openFreezeDialog(wallet, reloadView) }, frozen ? "Freeze again" : "Freeze"),
+    createElement("button", { className: frozen ? "" : "primary bad", onclick: openDialog }, frozen ? "Freeze again" : "Freeze"),
     frozen && !isClosed
       ? createActionButton("Unfreeze", {}, status, () => openReviewDialog(`Let this ${target} pay again?`, draftEdit(wallet, version, { frozen: false }), reloadView)) : "");
   const effect = `${isClosed ? "" : "Its payments are refused until the admin quorum lifts the freeze. "}Freezing again stops its unsigned withdrawals.`;
   const description = createElement("div", {},
     createElement("h2", frozen ? "toned bad" : "", frozen ? `This ${target} is frozen` : `This ${target} is not frozen`),
+    frozen ? createElement("p", {}, lastFreezeText) : "",
     createElement("p", "muted", frozen ? effect : "A freeze stops its payments at once."));
   return createElement("section", "card padded stack", createElement("div", "row fill", description, isEditable ? buttons : ""), status);
 }

@@ -1,10 +1,11 @@
 /** @import { BusinessBudget, CapUse, SharedBudget, ViewContext, Wallet } from "../types.js" */
 import { fetchResource } from "../api.js";
 import {
-  createBadge, createElement, createFilters, createNotice, createSearchInput, createShortCode, createTable, createView, createWalletLink, showToast,
+  createBadge, createElement, createFilters, createNotice, createSearchInput, createShortCode, createTable, createView, createWalletLink,
 } from "../components.js";
 import { formatCode, formatDollars, parseAmount } from "../format.js";
 import { PagedList, scheduleRefresh } from "../paging.js";
+import { BalanceCells, createAddress } from "./funds.js";
 
 const WARNING_PERCENT = 80;
 const CRITICAL_PERCENT = 95;
@@ -14,7 +15,8 @@ const MAX_AGENT_LINES = 5;
  * @param {ViewContext} context
  * @returns {HTMLElement}
  */
-export function renderWallets({ parameters }) {
+export function renderWallets({ session, parameters }) {
+  const balances = new BalanceCells();
   const totals = createElement("div", "stack");
   const wallets = new PagedList({
     name: "wallets",
@@ -23,12 +25,20 @@ export function renderWallets({ parameters }) {
       totals.replaceChildren(...createTotals(budget));
       return page;
     },
-    renderItems: (items) => [createWalletTable(items), createLegend()],
+    renderItems: (items) => {
+      balances.clear();
+      const table = createWalletTable(items, balances);
+      void balances.refresh();
+      return [table, createLegend()];
+    },
     emptyText: "No wallet matches.",
   });
-  const filters = createFilters("wallets", parameters, createSearchInput("search", "Part of a wallet ID"));
-  const view = createView("Wallets", "What each wallet can still spend under all its caps. Days are UTC.", filters, totals, wallets.element);
+  const filters = createFilters("wallets", parameters, createSearchInput("search", "Part of an ID, or an address"));
+  if (session.roles.includes("admin")) filters.prepend(createElement("a", { className: "button primary", href: "#new-wallet" }, "New wallet"));
+  const view = createView("Wallets", "Each wallet's USDC balance, and what it can still spend under all its caps. Days are UTC.", filters,
+    ...parameters.search ? [wallets.element, totals] : [totals, wallets.element]);
   scheduleRefresh(view, () => wallets.refresh());
+  scheduleRefresh(view, () => balances.refresh());
   return view;
 }
 
@@ -60,7 +70,7 @@ function createTotals(budget) {
  * @param {SharedBudget} budget
  * @returns {CapUse} The month's figures under the keys of the day's.
  */
-function selectMonth({ monthly_cap: cap, signed_in_month: signed, reserved }) {
+export function selectMonth({ monthly_cap: cap, signed_in_month: signed, reserved }) {
   return { daily_cap: cap, signed, reserved };
 }
 
@@ -103,7 +113,7 @@ function computePercentages(budget) {
  * @param {CapUse} budget
  * @returns {HTMLElement}
  */
-function createBar(budget) {
+export function createBar(budget) {
   const percentages = computePercentages(budget);
   const segments = /** @type {const} */ (["signed", "reserved"]).map((part) => {
     const segment = createElement("div", part);
@@ -117,9 +127,10 @@ function createBar(budget) {
 
 /**
  * @param {Wallet[]} wallets
+ * @param {BalanceCells} balances
  * @returns {HTMLElement}
  */
-function createWalletTable(wallets) {
+function createWalletTable(wallets, balances) {
   return createTable(wallets, (wallet) => wallet.id, [
     {
       title: "Wallet",
@@ -128,15 +139,16 @@ function createWalletTable(wallets) {
         createElement("div", "row", createWalletLink(wallet.id), createBadge(formatCode(wallet.chain), ""),
           wallet.group ? createElement("span", "group-name", createBadge(`Group ${wallet.group}`, "")) : "",
           wallet.frozen ? createBadge(wallet.closed ? "Closed" : "Frozen", "bad") : "",
-          createElement("a", { className: "button", href: `#policy?${new URLSearchParams({ wallet: wallet.id })}`, title: `Freeze ${wallet.id}, or edit its limits and payees` }, "Manage")),
+          createElement("a", { className: "button", href: `#policy?${new URLSearchParams({ wallet: wallet.id })}`, title: `Freeze ${wallet.id}, withdraw from it, or edit its policy` }, "Manage")),
         wallet.address ? createAddress(wallet.id, wallet.address) : createElement("p", "muted small", "The address appears once four operators have confirmed it."),
         wallet.address_may_have_changed
           ? createElement("p", "small", createBadge("Created across a recovery", "warning"), " If its creation returned another address, send nothing to that one.")
           : "",
         wallet.unconfirmed_operators ? createUnconfirmedWarning(wallet.unconfirmed_operators) : "",
-        ...createScopedBudgets(wallet),
+        ...wallet.frozen || wallet.budget.business_suspended ? [] : createScopedBudgets(wallet),
       ],
     },
+    { title: "Balance", className: "number", render: ({ address }) => [balances.createCell(address)] },
     { title: "Can still spend", className: "number", render: createRemaining },
     { title: "Used today", className: "chart", render: ({ budget }) => [createBar(budget)] },
     { title: "Signed", className: "number", render: ({ budget }) => [formatDollars(budget.signed)] },
@@ -177,19 +189,6 @@ function createScopedBudgets({ id, budget: { unlisted_payees: unlisted, agents =
       createLine("Agent ", createShortCode(key), `: ${formatDollars(remaining)} left under the ${capName.replaceAll("_", " ")}`)),
     ...hiddenCount > 0 ? [createLine(`${hiddenCount} more in `, createElement("code", {}, `cuvane budget ${id}`))] : [],
   ];
-}
-
-/**
- * @param {string} id
- * @param {string} address
- * @returns {HTMLElement}
- */
-function createAddress(id, address) {
-  const button = createElement("button", { className: "compact", ariaLabel: `Copy the address of ${id}` }, "Copy");
-  button.onclick = () => navigator.clipboard.writeText(address).then(
-    () => showToast(`The address of ${id} is copied.`),
-    () => button.replaceWith(createBadge("Not copied: the browser forbids it", "bad")));
-  return createElement("div", "address", createElement("code", "muted", address), button);
 }
 
 /**

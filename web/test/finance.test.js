@@ -1,0 +1,177 @@
+// What a finance admin does with a key file. These tests share one cluster and run in order.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  clickButton, createWallets, DESKTOP_SIZE, editPolicy, fixture, loadPage, openConsole, openView, page, PHONE_SIZE, readPolicy, readPublicKey, registerHooks,
+  saveScreenshot, sendPayment,
+} from "./browser.js";
+import { EXIT_PENDING, PAYEE, UNLISTED_PAYEE } from "./fixture.js";
+
+const PAYEE_NAME = "<img src=x> Müller & Söhne";
+
+registerHooks(async () => {
+  editPolicy("", { monthly_cap: "5000", daily_cap: "900", groups: { research: { monthly_cap: "500" }, sales: {} }, payee_names: { [PAYEE]: "Cloud Inc" } });
+  await openConsole("admin");
+});
+
+/** @type {(title: string) => import("playwright-core").Locator} */
+const findChart = (title) => page.locator("section", { has: page.getByRole("heading", { name: title }) });
+
+/** @type {(wallet: string) => string} */
+const readBalance = (wallet) => JSON.parse(fixture.run(`wallet show ${wallet} --json`)).balance;
+
+/** @param {string} name */
+async function checkLayout(name) {
+  await saveScreenshot(name, page, true);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width, `${name} scrolls sideways`);
+}
+
+for (const [device, size, expectedTotal] of /** @type {const} */ ([["desktop", DESKTOP_SIZE, "$150.00"], ["phone", PHONE_SIZE, "$300.00"]])) {
+  test(`on a ${device}, an admin creates a wallet in a group, sees its balance, and finds the month's largest payee`, async (context) => {
+    await page.setViewportSize(size);
+    context.after(() => page.setViewportSize(DESKTOP_SIZE));
+    await loadPage("#wallets");
+    await openView("New wallet");
+    await page.getByLabel("Wallet ID").fill(device);
+    await page.getByLabel("Group whose caps it shares").selectOption("research");
+    await page.getByLabel("Limit for one payment").fill("200");
+    await page.getByLabel("Daily cap", { exact: true }).fill("$1,000");
+    await page.getByLabel("Agent's public key").fill(` ${readPublicKey("agent").toUpperCase()} `);
+    await page.getByLabel("Payee address").fill(PAYEE);
+    await clickButton("Add");
+    await page.getByLabel("Payee address").fill(UNLISTED_PAYEE);
+    await page.getByLabel("Payee name").fill(PAYEE_NAME);
+    await checkLayout(`${device}-new-wallet`);
+    await clickButton("Review wallet");
+    assert.match(await page.getByRole("dialog").innerText(), /group: research/);
+    await clickButton("Sign");
+    const row = page.getByRole("row", { name: device });
+    await row.getByText("Group research").waitFor();
+    await row.locator(".balance").getByText("$0.00").waitFor();
+
+    fixture.run(`wallet fund ${device} 1234.5`);
+    await page.reload();
+    await row.locator(".balance").getByText("$1,234.50").waitFor();
+    await checkLayout(`${device}-balances`);
+
+    for (const requestId of ["a", "b"]) sendPayment(device, requestId, "30", "");
+    sendPayment(device, "c", "150", "", 0, UNLISTED_PAYEE);
+    await openView("Spending");
+    const largest = findChart("By payee").locator("tbody tr").first();
+    assert.equal(await largest.locator("bdi").innerText(), PAYEE_NAME);
+    assert.equal(await largest.locator("strong").innerText(), expectedTotal);
+    await findChart("By group").getByRole("row", { name: /research.*of the cap of \$500\.00/ }).waitFor();
+    await findChart("By agent").getByText("payments").waitFor();
+    await findChart("By day").getByText("The business's daily cap is $900.00 (dashed line).").waitFor();
+    await checkLayout(`${device}-spending`);
+  });
+}
+
+test("a withdrawal reaches the chain once, and is no purchase", async (context) => {
+  await page.setViewportSize(PHONE_SIZE);
+  context.after(() => page.setViewportSize(DESKTOP_SIZE));
+  await loadPage("#policy?wallet=desktop");
+  await clickButton("Withdraw");
+  await page.getByLabel("Withdraw to address").fill(PAYEE);
+  await page.getByLabel("Amount", { exact: true }).fill("1,000.25");
+  await checkLayout("phone-withdrawal");
+  await clickButton("Review withdrawal");
+  await page.route("**/send?*", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await clickButton("Sign");
+  await page.getByText("Sending the withdrawal did not finish").waitFor();
+  await clickButton("Sign");
+  await page.getByText("The withdrawal has settled.").waitFor();
+  assert.equal(readBalance("desktop"), "234.250000");
+
+  await loadPage("#spending");
+  assert.match(await page.locator(".sums").innerText(), /Purchases\s+\$420\.00\s+\$420\.00 of the monthly cap of \$5,000\.00.*USDC withdrawn\s+\$1,000\.25/s);
+  await page.getByText("Show as a table").click();
+  await findChart("By day").getByRole("row", { name: /\d{4}-\d\d-\d\d \$420\.00/ }).waitFor();
+});
+
+test("a freeze after the review stops a withdrawal", async () => {
+  await loadPage("#policy?wallet=desktop");
+  await clickButton("Withdraw");
+  await page.getByLabel("Withdraw to address").fill(PAYEE);
+  await page.getByLabel("Amount", { exact: true }).fill("1");
+  await clickButton("Review withdrawal");
+  await page.getByRole("dialog").waitFor();
+  fixture.run("freeze desktop --key second-admin");
+  await clickButton("Sign");
+  await page.getByText("This attempt had no effect.").waitFor();
+  assert.equal(readBalance("desktop"), "234.250000");
+});
+
+test("a balance that cannot be read is unknown, and a month without payments is empty", async () => {
+  await page.route("**/api/balances?*", (route) => route.abort(), { times: 1 });
+  await loadPage("#wallets?search=phone");
+  await page.locator(".balance").getByText("Unknown").waitFor();
+  await page.route("**/api/balances?*", (route) => {
+    const address = new URL(route.request().url()).searchParams.get("address");
+    return route.fulfill({ json: { items: [{ address, balance: null, balance_error: "<b>HTTP 500</b>" }] } });
+  }, { times: 1 });
+  await page.reload();
+  await page.getByRole("cell", { name: "Unknown <b>HTTP 500</b>" }).waitFor();
+  await loadPage("#spending?month=2020-02");
+  await page.getByText("No purchase was signed in this month.").waitFor();
+});
+
+test("an admin adds an agent, and revokes one that has caps", async () => {
+  fixture.run("key generate second-agent");
+  const [first, second] = [readPublicKey("agent"), readPublicKey("second-agent")];
+  editPolicy("phone", { agent_limits: { [first]: { daily_cap: "500" } } });
+  await loadPage("#policy?wallet=phone");
+  await page.getByLabel("Agent's public key").fill(second);
+  await clickButton("Add agent");
+  await clickButton(`Revoke agent ${first}`);
+  await clickButton("Review changes");
+  await clickButton("Sign");
+  await page.getByText("The change is in force.").waitFor();
+  assert.deepEqual([readPolicy("phone").agents, readPolicy("phone").agent_limits], [[second], undefined]);
+});
+
+test("the form rejects the ID of an existing wallet", async () => {
+  await loadPage("#new-wallet");
+  await page.getByLabel("Wallet ID").fill("phone");
+  await page.getByLabel("Limit for one payment").fill("1");
+  await page.getByLabel("Daily cap", { exact: true }).fill("1");
+  await clickButton("Review wallet");
+  await page.getByText("Wallet phone exists already.").waitFor();
+});
+
+test("a wallet is found by its address, and payments by a part of a wallet's ID or of a payee's name", async () => {
+  await loadPage(`#wallets?search=${JSON.parse(fixture.run("wallet show phone --json")).address}`);
+  await page.getByRole("link", { name: "phone", exact: true }).waitFor();
+  assert.equal(await page.getByRole("link", { name: "Manage" }).count(), 1);
+  await loadPage("#payments?wallet=PHO&payee=müller");
+  await page.locator("td.request").waitFor();
+  assert.deepEqual(await page.locator("td.request > bdi").allTextContents(), ["c"]);
+  await loadPage("#payments?wallet=o");
+  await openView("desktop");
+  await page.getByText("Withdrawal", { exact: true }).waitFor();
+});
+
+test("a frozen wallet shows no agent's remaining amount", async () => {
+  createWallets("limited", "5000");
+  editPolicy("limited", { agent_limits: { [readPublicKey("agent")]: { daily_cap: "50" } } });
+  await loadPage("#wallets?search=limited");
+  await page.getByText("left under the agent daily cap").waitFor();
+  fixture.run("freeze limited");
+  await page.reload();
+  await page.getByText("while frozen").waitFor();
+  assert.equal(await page.getByText("left under the agent daily cap").count(), 0);
+});
+
+test("Manage shows a suspension, which only the platform can end, and a cancellation names no raw key", async () => {
+  editPolicy("", { daily_cap: "12000", monthly_cap: "12000" });
+  createWallets("waiting", "5000");
+  sendPayment("waiting", "large", "950", "", EXIT_PENDING);
+  fixture.run("business suspend acme --reason unpaid");
+  await loadPage("#policy?wallet=waiting");
+  await page.getByText("The platform has suspended the business").waitFor();
+  await loadPage("#approvals");
+  await page.getByText("Unless the platform ends that first").waitFor();
+  fixture.run("cancel waiting large --key agent");
+  await loadPage("#payments?wallet=waiting");
+  await page.getByText(/^Canceled by \w{6}…\w{6}\.$/).waitFor();
+});
