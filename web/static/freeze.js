@@ -11,7 +11,7 @@ const FREEZE_RETRY_DELAY_MS = 500;
  * @returns {Promise<string>} A sentence on the latest freeze, or "" unless the target is frozen.
  */
 export async function fetchLastFreezeText(wallet) {
-  const freezes = await awaitWithNames(fetchResource("freezes", { wallet }));
+  const freezes = await awaitWithNames(fetchResource("current-freezes", { wallet }));
   return freezes.length > 0 ? `Last frozen ${describeFreezers(freezes)}.` : "";
 }
 

@@ -219,7 +219,7 @@ export interface Routes {
   health: Health;
   balances: Page<Balance>;
   spending: Spending;
-  freezes: Freeze[];
+  "current-freezes": Freeze[];
   "waiting-changes": Page<Change>;
   [details: `discarded-changes/${string}/details`]: DiscardDetails;
   [diff: `changes/${string}/diff`]: { diff: string };

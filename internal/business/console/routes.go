@@ -57,7 +57,7 @@ var routes = map[string]handler{
 	"GET /api/discarded-changes":              limitDuration((*caller).listDiscardedChanges),
 	"GET /api/discarded-changes/{id}/details": limitDuration((*caller).getDiscardDetails),
 	"GET /api/waiting-changes":                limitDuration((*caller).listWaitingChanges),
-	"GET /api/freezes":                        limitDuration((*caller).listFreezes),
+	"GET /api/current-freezes":                limitDuration((*caller).listFreezes),
 	"GET /api/spending":                       (*caller).getSpending,
 	"POST /api/creation/review":               limitDuration(reviewDraft((*caller).draftCreation)),
 	"POST /api/withdrawal/review":             limitDuration(reviewDraft((*caller).draftWithdrawal)),

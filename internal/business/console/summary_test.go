@@ -59,9 +59,10 @@ func TestBatchSummaryHasEveryPayeeAndAsset(t *testing.T) {
 	batch := new(api.WalletBatch)
 	for index := range 1000 {
 		withdrawal := api.Withdrawal{Asset: api.AssetUSDC, Payee: api.Address{Chain: api.ChainBase}, Units: api.NewUnits(1_000_000)}
-		if index == 400 {
+		switch index {
+		case 400:
 			withdrawal.Asset = api.AssetETH
-		} else if index == 700 {
+		case 700:
 			withdrawal.Payee.Bytes[0] = 1
 		}
 		batch.Withdrawals = append(batch.Withdrawals, api.BatchWithdrawal{Withdrawal: withdrawal})
