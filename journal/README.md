@@ -189,6 +189,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Webhooks](webhooks.md)
 - [Access to the console](console-access.md)
 - [The hosted console](hosted-console.md)
+- [Repeated freezes, withdrawals and charts in the console](console-finance.md)
 - [Policy files and the CLI's edit cycle](policy-files.md)
 - [A policy file declares its base](policy-base.md)
 - [Payee and ID files](payee-files.md)

@@ -162,8 +162,35 @@ test("a frozen wallet shows no agent's remaining amount", async () => {
   assert.equal(await page.getByText("left under the agent daily cap").count(), 0);
 });
 
+test("on Base, a delayed withdrawal from a new wallet is signed again and sent", async () => {
+  await loadPage("#new-wallet");
+  await page.getByLabel("Wallet ID").fill("on-base");
+  await page.getByLabel("Chain").selectOption("Base");
+  await page.getByLabel("Limit for one payment").fill("1");
+  await page.getByLabel("Daily cap", { exact: true }).fill("1");
+  await clickButton("Review wallet");
+  await clickButton("Sign");
+  await page.getByRole("row", { name: "on-base" }).locator(".balance").getByText("$0.00").waitFor();
+  fixture.run("wallet fund on-base 10");
+  editPolicy("", { daily_cap: "12000", monthly_cap: "12000", withdrawal_delay_seconds: 1 });
+  await openView("Manage");
+  await clickButton("Withdraw");
+  await page.getByLabel("Withdraw to address").fill("0x000000000000000000000000000000000000dEaD");
+  await page.getByLabel("Amount", { exact: true }).fill("4");
+  await clickButton("Review withdrawal");
+  await clickButton("Sign");
+  await page.getByText("The change has its quorum, and is delayed until").waitFor();
+  await page.locator("summary", { hasText: "The delay has ended" }).click();
+  await clickButton("Sign again");
+  await clickButton("Sign");
+  await page.locator("summary", { hasText: "Authorized, not signed yet" }).click();
+  await clickButton("Send");
+  await clickButton("Send now");
+  await page.getByText("The withdrawal has settled.").waitFor();
+  assert.equal(readBalance("on-base"), "6.000000");
+});
+
 test("Manage shows a suspension, which only the platform can end, and a cancellation names no raw key", async () => {
-  editPolicy("", { daily_cap: "12000", monthly_cap: "12000" });
   createWallets("waiting", "5000");
   sendPayment("waiting", "large", "950", "", EXIT_PENDING);
   fixture.run("business suspend acme --reason unpaid");

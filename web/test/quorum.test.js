@@ -225,17 +225,3 @@ test("the list says that a freeze ended a removal, with its sender and its diff"
   await card.locator("del", { hasText: "carol:" }).first().waitFor();
   await saveScreenshot("discarded", page, true);
 });
-
-test("an admin who has signed a delayed change signs it again after the delay", async () => {
-  await page.route("**/api/changes?*state=pending*", async (route) => {
-    const json = await (await route.fetch()).json();
-    await route.fulfill({ json: { items: json.items.map((/** @type {object} */ item) => ({ ...item, not_before: "2020-01-01T00:00:00Z" })) } });
-  });
-  const id = JSON.parse(fixture.run(`withdraw exit-2 late --to ${UNLISTED_PAYEE} --amount 2 --json`, EXIT_PENDING)).id;
-  fixture.run(`change sign ${id} --key second-admin`, EXIT_PENDING);
-  await loadPage("#changes");
-  await clickChangeButton(/Withdraw 2 USDC.*The delay has ended/, "Sign again");
-  await clickButton("Sign");
-  await page.getByText("The change has its quorum, and is delayed until").waitFor(); // The cluster's own delay has not ended.
-  await page.unrouteAll({ behavior: "ignoreErrors" });
-});
