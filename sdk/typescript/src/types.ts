@@ -480,6 +480,8 @@ export interface Change {
   batch?: WalletBatch;
   /** On a pending change that has its quorum. It takes effect when an admin sends it again from that time on. */
   not_before?: Timestamp;
+  /** In the list of pending changes, the first sender, if that key is no admin's any more. */
+  removed_proposer?: string;
   wallet?: string;
   business_policy?: BusinessPolicy;
   wallet_policy?: WalletPolicy;
