@@ -220,7 +220,7 @@ func reviewDraft(buildDraft draftBuilder) handler {
 		if result.Diff, err = c.diffDraft(request.Context(), d); err != nil {
 			return nil, err
 		}
-		if result.HasWithdrawals || d.change.BusinessPolicy != nil {
+		if result.HasWithdrawals || isEdit(d.change) {
 			if err := c.addDelayWarning(request.Context(), d, &result); err != nil {
 				return nil, err
 			}
@@ -240,7 +240,7 @@ func reviewDraft(buildDraft draftBuilder) handler {
 	}
 }
 
-// addDelayWarning takes a withdrawal, a batch or an edit of the business.
+// addDelayWarning takes a withdrawal, a batch or an edit.
 func (c *caller) addDelayWarning(ctx context.Context, d *draft, result *draftReview) (err error) {
 	document := d.base.Business
 	if document == nil {
@@ -248,7 +248,12 @@ func (c *caller) addDelayWarning(ctx context.Context, d *draft, result *draftRev
 			return err
 		}
 	}
-	if business := policy.NewBusiness(document); d.change.NotBefore.IsZero() && business.DelaysChange(d.change, max(business.GetQuorum(), len(d.change.SentBy))) {
+	var wallet *policy.Wallet
+	if d.base.Wallet != nil {
+		wallet = policy.NewWallet(d.base.Wallet)
+	}
+	business := policy.NewBusiness(document)
+	if d.change.NotBefore.IsZero() && business.DelaysChange(d.change, wallet, max(business.GetQuorum(), len(d.change.SentBy))) {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("After its quorum, this change waits for the withdrawal delay of %s, and an admin must then sign it again.",
 			time.Duration(document.WithdrawalDelaySeconds)*time.Second))
 	}
