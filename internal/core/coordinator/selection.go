@@ -28,6 +28,9 @@ const (
 	scoreSpread = 0.25
 	// maxFailureCount is the number of a signer's failures in one block that lower its rank.
 	maxFailureCount = 3
+	// A leader starts to leave rounds to three followers when it is toleratedExcessPercent busier than they and than
+	// minRelievingPercent, and leaves them all at twice that.
+	toleratedExcessPercent, minRelievingPercent = 8, 50
 )
 
 // signerCriteria is what the choice of a round's signers depends on.
@@ -97,8 +100,7 @@ type ranking struct {
 // getRanking ranks the voters once in a Process, so that its rounds form batches at the same signers.
 //
 // A voter's score is its latency times a random factor. Voters of about equal latency thus share the rounds,
-// and each gets fewer as its queues grow. This node counts half, because it needs no message and has
-// verified the agents' signatures already.
+// and each gets fewer as its queues grow. This node's factor is that of chooseOwnFactor.
 func (c *Coordinator) getRanking() *ranking {
 	if c.ranking.isCurrent {
 		return &c.ranking
@@ -136,13 +138,34 @@ func (c *Coordinator) getRanking() *ranking {
 		} else if isFast {
 			c.ranking.fastVoterCount++
 		}
-		factor := 0.5
-		if peer.ID != self {
+		var factor float64
+		if peer.ID == self {
+			factor = c.chooseOwnFactor(view, peer)
+		} else {
 			factor = 1 + scoreSpread*c.config.Random.Float64()
 		}
 		c.ranking.ranks[operator-1] = rank | uint32(factor*float64(max(latency, peer.RoundTrip).Microseconds()))<<scoreShift
 	}
 	return &c.ranking
+}
+
+// chooseOwnFactor usually prefers this node, which needs no message and has verified the agents' signatures already. But a
+// node that leads most of the load saturates first, and a share is a fifth of its work (journal/cpu-in-small-steps.md).
+func (c *Coordinator) chooseOwnFactor(view *peers.View, own *peers.Peer) float64 {
+	const preferredFactor, avoidedFactor = 0.5, 2
+	percents := make([]int, 0, cluster.OperatorCount)
+	for _, voter := range c.status.Voters {
+		if peer := view.GetPeer(voter); peer != nil && peer != own && peer.IsResponsive {
+			percents = append(percents, int(peer.Status.BusyPercent))
+		}
+	}
+	if slices.Sort(percents); len(percents) >= cluster.Threshold {
+		excess := int(own.Status.BusyPercent) - max(percents[cluster.Threshold-1], minRelievingPercent) - toleratedExcessPercent
+		if excess > 0 && c.config.Random.IntN(toleratedExcessPercent) < excess {
+			return avoidedFactor
+		}
+	}
+	return preferredFactor
 }
 
 func (c *Coordinator) isQuiet(voter cluster.NodeID) bool {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -33,5 +34,21 @@ func TestLaggingSignerIsBlamedIfNoAwaitedSignerIsKnown(t *testing.T) {
 	}}}
 	if blamed, _ := c.blameSigners(r); blamed != cluster.NewOperatorSet(3) {
 		t.Errorf("the blamed signers are %05b, expected only operator 3", blamed)
+	}
+}
+
+func TestLeaderThatIsBusierThanThreeFollowersLeavesThemTheShares(t *testing.T) {
+	for busyPercents, isExpected := range map[[cluster.OperatorCount]uint8]bool{
+		{90, 60, 60, 60, 95}: true, {90, 60, 60, 85, 85}: false, {55, 10, 10, 10, 10}: false, {90, 60, 60, 0, 0}: false,
+	} {
+		c := &Coordinator{config: Config{Random: rand.New(rand.NewPCG(1, 1))}}
+		var view peers.View
+		for i, percent := range busyPercents {
+			c.status.Voters[i] = cluster.NewNodeID(cluster.Operator(i+1), 1)
+			view.Peers = append(view.Peers, peers.Peer{ID: c.status.Voters[i], IsResponsive: percent > 0, Status: &peerproto.NodeStatus{BusyPercent: percent}})
+		}
+		if factor := c.chooseOwnFactor(&view, &view.Peers[0]); factor > 1+scoreSpread != isExpected {
+			t.Errorf("the leader's factor is %v at %v percent, expected it to rank last: %t", factor, busyPercents, isExpected)
+		}
 	}
 }
