@@ -79,10 +79,10 @@ type Coordinator struct {
 	highestPayment, plainSharesThrough logformat.PaymentID
 
 	// lastID is the ID of the latest round or barrier.
-	lastID            uint64
-	nextDeadlineCheck time.Duration
-	roundTimes        [scheme.Count]roundTimeEstimator
-	latencies         [cluster.OperatorCount]latencyEstimate
+	lastID                           uint64
+	nextDeadlineCheck, nextReserveAt time.Duration
+	roundTimes                       [scheme.Count]roundTimeEstimator
+	latencies                        [cluster.OperatorCount]latencyEstimate
 	// probedIndex is the log index of the latest seal or direct round that startProbes has seen.
 	probedIndex uint64
 	ranking     ranking
@@ -136,6 +136,7 @@ func (c *Coordinator) Tick() {
 	c.closeRoundsOfQuietSigners()
 	//guard:effect I7 sim.TestQuietVotersGetNoDirectRound group=quiet
 	c.pauseIfVotersAreQuiet()
+	c.reserveNonces()
 	c.expireSubmissions()
 	c.expireDealers()
 	c.expireConfirmationWaits()

@@ -1,11 +1,20 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
+	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/core/signer"
 	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/crypto/group"
+)
+
+const (
+	reserveInterval = 100 * time.Millisecond
+	// Below minReserveRoundTrip, an ordinary round is only a few milliseconds slower.
+	minReserveRoundTrip = 5 * time.Millisecond
 )
 
 // ecdsaScheme coordinates DKLs23 rounds. The signers precompute and exchange messages among themselves,
@@ -26,6 +35,23 @@ func (s ecdsaScheme) prepareRound(criteria *signerCriteria, round *round) cluste
 	}
 	round.hasFixedNonces = nonceIDs != nil
 	return 0
+}
+
+// reserveNonces lets the first Base payments after a pause, a restart or an election take direct rounds. Repeated calls cover all the
+// signers that the ranking chooses. While an earlier key epoch is in use, an order would discard its correlations (K5).
+func (c *Coordinator) reserveNonces() {
+	stock := c.service.config.GetStock()
+	if stock == nil || c.now < c.nextReserveAt || c.getQuorumRoundTrip() < max(minReserveRoundTrip, c.service.config.MinDirectRoundTrip) {
+		return
+	}
+	c.nextReserveAt = c.now + reserveInterval
+	if !c.config.Ledger.AllowsDirectRounds() || c.epoch > 0 && !c.config.Ledger.IsRetired(c.epoch-1) {
+		return
+	}
+	criteria := signerCriteria{scheme: scheme.ECDSA, confirmed: cluster.AllOperators}
+	if signers, penalty := c.chooseSigners(&criteria, cluster.AllOperators&^c.service.config.Bans.Get()); signers.IsQuorum() && penalty == 0 {
+		stock.Reserve(c.listSignerNodes(signers), c.epoch)
+	}
 }
 
 // isShareInvalid is always false: a DKLs23 share has no public value to be checked against.

@@ -57,9 +57,7 @@ func (c *Coordinator) prepareRound(criteria *signerCriteria, candidates cluster.
 		if !signers.IsQuorum() || penalty > maxPenalty {
 			return 0, false
 		}
-		for operator := range signers.All() {
-			next.signers[signers.Rank(operator)] = c.status.Voters[operator-1]
-		}
+		next.signers = c.listSignerNodes(signers)
 		unready := c.service.protocols[criteria.scheme].prepareRound(criteria, next)
 		if unready == 0 {
 			next.hasSlowSigner = signers&c.ranking.slow != 0
@@ -67,6 +65,13 @@ func (c *Coordinator) prepareRound(criteria *signerCriteria, candidates cluster.
 		}
 		eligible, maxPenalty = eligible&^unready, penalty
 	}
+}
+
+func (c *Coordinator) listSignerNodes(signers cluster.OperatorSet) (nodes [cluster.Threshold]cluster.NodeID) {
+	for operator := range signers.All() {
+		nodes[signers.Rank(operator)] = c.status.Voters[operator-1]
+	}
+	return nodes
 }
 
 // A rank is an integer that orders signers, best first. From the most significant bit down, it holds the

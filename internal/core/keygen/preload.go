@@ -45,6 +45,7 @@ func (p *Participant) startVerification(id logformat.KeyBatchID) error {
 		return err
 	}
 	p.isPreloading = p.config.Background.Push(func() {
+		p.config.PrepareSigning(batch.Batch.Group)
 		_, _ = p.config.Keyring.LoadShares(batch) // A payment that needs the shares gets the same error.
 		p.config.Post(func() { p.preloadID, p.isPreloading = id+1, false })
 	})

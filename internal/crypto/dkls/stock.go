@@ -9,6 +9,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/crypto/party"
+	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
 const (
@@ -21,6 +22,10 @@ const (
 	// An order without all three tokens counts towards the target for orderTimeoutTicks. That bounds the correlations which
 	// a signer can waste by failing orders to less than half of those that payments use.
 	orderTimeoutTicks = uint64(time.Second / TickInterval)
+	// reserveSize nonces carry a sudden load until the orders for its demand arrive. They are kept for reserveTicks after a
+	// call of Stock.Reserve, and ordered only while the correlations with each signer exceed minSpareCorrelations.
+	reserveSize, reserveTicks = 2 * MaxMembers, int(10 * time.Second / TickInterval)
+	minSpareCorrelations      = 4 * supply.BatchSize
 )
 
 // token is a signer's random name for the nonces that it has stored for one order.
@@ -59,10 +64,12 @@ type orderQueue struct {
 	orders   []order
 	// demand counts the nonces that were asked for, and decays with the time constant stockHorizon.
 	demand float64
+	// remainingReserveTicks is set by Stock.Reserve.
+	remainingReserveTicks int
 }
 
 // Stock holds the IDs of the nonces that signers store for the rounds which this node coordinates. It has no secrets, and is
-// safe for concurrent use. Its Engine refills it in each tick, for the signers that Take has been called with.
+// safe for concurrent use. Its Engine refills it in each tick, for the signers that Take or Reserve has been called with.
 type Stock struct {
 	mutex  sync.Mutex
 	queues []*orderQueue
@@ -75,11 +82,7 @@ func (e *Engine) GetStock() *Stock { return &e.stock }
 func (s *Stock) Take(signers [party.Threshold]party.NodeID, keyEpoch api.KeyEpoch, count int) []NonceID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.queues, func(q *orderQueue) bool { return q.signers == signers && q.keyEpoch == keyEpoch })
-	if index < 0 {
-		index, s.queues = len(s.queues), append(s.queues, &orderQueue{signers: signers, keyEpoch: keyEpoch})
-	}
-	q := s.queues[index]
+	q := s.getQueue(signers, keyEpoch)
 	if q.demand += float64(count); q.countNonces((*order).isReady) < count {
 		return nil
 	}
@@ -97,6 +100,21 @@ func (s *Stock) Take(signers [party.Threshold]party.NodeID, keyEpoch api.KeyEpoc
 	return ids
 }
 
+// Reserve has nonces ordered ahead of any demand. Like Take, it ends the use of earlier key epochs' correlations.
+func (s *Stock) Reserve(signers [party.Threshold]party.NodeID, keyEpoch api.KeyEpoch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.getQueue(signers, keyEpoch).remainingReserveTicks = reserveTicks
+}
+
+func (s *Stock) getQueue(signers [party.Threshold]party.NodeID, keyEpoch api.KeyEpoch) *orderQueue {
+	index := slices.IndexFunc(s.queues, func(q *orderQueue) bool { return q.signers == signers && q.keyEpoch == keyEpoch })
+	if index < 0 {
+		index, s.queues = len(s.queues), append(s.queues, &orderQueue{signers: signers, keyEpoch: keyEpoch})
+	}
+	return s.queues[index]
+}
+
 func (q *orderQueue) countNonces(isCounted func(*order) bool) (count int) {
 	for i := range q.orders {
 		if o := &q.orders[i]; isCounted(o) {
@@ -108,11 +126,15 @@ func (q *orderQueue) countNonces(isCounted func(*order) bool) (count int) {
 
 // planOrders adds the orders that bring the queue to its target, and returns them. It orders a quarter of the target at a time,
 // or a whole session.
-func (q *orderQueue) planOrders(tick uint64, random *generator) []order {
-	if q.demand < minDemand {
-		return nil
+func (q *orderQueue) planOrders(tick uint64, random *generator, hasReserve bool) []order {
+	target, start := 0, len(q.orders)
+	if q.demand >= minDemand {
+		target = int(math.Ceil(q.demand + stockDeviations*math.Sqrt(q.demand)))
 	}
-	target, start := min(int(math.Ceil(q.demand+stockDeviations*math.Sqrt(q.demand))), maxStoredNonces/2), len(q.orders)
+	if hasReserve {
+		target += reserveSize
+	}
+	target = min(target, maxStoredNonces/2)
 	for missing := target - q.countNonces(func(*order) bool { return true }); missing >= min(MaxMembers, max(1, target/4)); missing -= MaxMembers {
 		q.orders = append(q.orders, order{id: random.generateBytes(), tick: tick, count: min(missing, MaxMembers)})
 	}
@@ -128,7 +150,7 @@ func (e *Engine) orderNonces() {
 			return o.usedCount == o.count || !o.isReady() && e.tickCount-o.tick > orderTimeoutTicks
 		})
 		if e.canOrderFrom(q.signers) {
-			for _, o := range q.planOrders(e.tickCount, e.random) {
+			for _, o := range q.planOrders(e.tickCount, e.random, q.remainingReserveTicks > 0 && e.hasSpareCorrelations(q.signers)) {
 				body, _ := binary.Append(nil, binary.BigEndian, orderBody{q.signers, q.keyEpoch, uint8(o.count)}) // Its size is fixed.
 				for _, signer := range q.signers {
 					messages = append(messages, Message{To: signer, Data: newPacket(kindOrder, o.id, body)})
@@ -136,7 +158,8 @@ func (e *Engine) orderNonces() {
 			}
 		}
 		q.demand *= 1 - TickInterval.Seconds()/stockHorizon.Seconds()
-		return len(q.orders) == 0 && q.demand < minDemand
+		q.remainingReserveTicks = max(q.remainingReserveTicks-1, 0)
+		return len(q.orders) == 0 && q.demand < minDemand && q.remainingReserveTicks == 0
 	})
 	e.stock.mutex.Unlock()
 	for _, message := range messages {
@@ -149,6 +172,13 @@ func (e *Engine) canOrderFrom(signers [party.Threshold]party.NodeID) bool {
 	return !slices.ContainsFunc(signers[:], func(node party.NodeID) bool {
 		p := e.peers[node]
 		return node != e.self && (p == nil || len(p.waiting) > 0)
+	})
+}
+
+// hasSpareCorrelations is false while replacements would take oblivious transfers.
+func (e *Engine) hasSpareCorrelations(signers [party.Threshold]party.NodeID) bool {
+	return !slices.ContainsFunc(signers[:], func(node party.NodeID) bool {
+		return node != e.self && (e.supplier.CountCorrelations(node) < minSpareCorrelations || !e.supplier.HasContributors(node))
 	})
 }
 

@@ -457,3 +457,22 @@ func TestDishonestCoordinatorOfStoredNoncesGetsNoBanAndNoSecondUse(t *testing.T)
 		t.Errorf("signer 1 has given %d shares for %d nonces, expected at least 20 shares and 20 failures", shareCount, len(earlierIDs))
 	}
 }
+
+func TestReserveIsOrderedOnlyFromSpareCorrelations(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	for batchCount, isExpected := range map[int]bool{4: false, 64: true} {
+		n := newNetworkWithPool(t, party.AllOperators, batchCount*supply.BatchBytes).skipBaseOTs()
+		stock := n.engines[1].GetStock()
+		stock.Reserve(firstThreeNodes, n.keyEpoch)
+		n.runTicks(20)
+		ids := stock.Take(firstThreeNodes, n.keyEpoch, reserveSize)
+		if ids != nil != isExpected {
+			t.Fatalf("the first Take gets %d nonces with room for %d batches, expected some: %t", len(ids), batchCount, isExpected)
+		} else if isExpected {
+			members := n.newDirectBlock(1, ids[:1])
+			n.signBlock(members)
+			n.assertSigned(members[0])
+		}
+	}
+}
