@@ -60,7 +60,7 @@ func (c *Coordinator) findOldestRoundTime() (logTime int64, isFound bool) {
 // mayOpenDirectRounds reports whether the next entry, whose log time is logTime, may have direct rounds.
 func (c *Coordinator) mayOpenDirectRounds(logTime int64) bool {
 	//guard:reject I7 sim.TestLeaderChoosesTheKindOfRoundByTheRoundTrip
-	if c.getQuorumRoundTrip() < c.service.config.MinDirectRoundTrip {
+	if c.service.config.Peers.GetView().QuorumDistance < c.service.config.MinDirectRoundTrip {
 		return false
 	}
 	if c.proposer.isRejected || !c.HasFastQuorum() || c.now < c.direct.votePauseEnd {
