@@ -8,7 +8,6 @@ import (
 	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/logformat"
-	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/scheme"
 	"github.com/cuvane/cuvane/internal/crypto/group"
 	"github.com/cuvane/cuvane/internal/crypto/mask"
@@ -20,8 +19,8 @@ type opening struct {
 	coordinator *Coordinator
 	scheme      scheme.ID
 	members     []openingMember
-	// records is the logformat.RecordBlock of the members that have opened, encoded, or nil.
-	records []byte
+	// records are those of the members that have opened, or nil.
+	records logformat.RecordBlock
 }
 
 type openingMember struct {
@@ -207,7 +206,7 @@ func assembleSignatures(id scheme.ID, jobs []*opening) {
 
 // reportResults answers and records the members of job that have a signature, and diagnoses the others if asked to.
 func (s *Service) reportResults(job *opening) {
-	records := make(logformat.RecordBlock, 0, peerproto.MaxBlockSize)
+	records := make(logformat.RecordBlock, 0, len(job.members))
 	for i := range job.members {
 		if member := &job.members[i]; member.candidate.Signature != nil {
 			result, record := member.describeResult()
@@ -220,7 +219,7 @@ func (s *Service) reportResults(job *opening) {
 		return
 	}
 	s.Counters.Signatures.Add(uint64(len(records)))
-	job.records = logformat.AppendRecordBlock(nil, records)
+	job.records = records
 	for i := range job.members {
 		if member := &job.members[i]; member.result != nil && member.waiter != nil {
 			member.waiter.finish(ledger.Outcome{Payment: member.result}, nil)
@@ -236,7 +235,7 @@ func (o *opening) finish() {
 		c.finishOpening(&o.members[i])
 	}
 	if o.records != nil {
-		c.proposer.addRecords(c.now, o.records)
+		c.queueRecords(o.records)
 	}
 }
 

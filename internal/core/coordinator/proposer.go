@@ -60,6 +60,8 @@ type proposer struct {
 	isRejected bool
 	nextExpiry time.Duration
 	dealings   dealingQueue
+	// previewed holds the records that wait for the followers to verify them, oldest first.
+	previewed []previewedRecords
 	// hasLargeDealing says that full or commands holds one.
 	hasLargeDealing bool
 }
@@ -72,12 +74,11 @@ func (p *proposer) add(commands []byte) {
 	}
 }
 
-// addRecords takes an encoded logformat.RecordBlock.
-func (p *proposer) addRecords(now time.Duration, command []byte) {
+func (p *proposer) addRecords(now time.Duration, records logformat.RecordBlock) {
 	if len(p.commands) == 0 {
 		p.recordDeadline = now + recordDelay
 	}
-	if p.commands = append(p.commands, command...); len(p.commands) >= entrySizeTarget {
+	if p.commands = logformat.AppendRecordBlock(p.commands, records); len(p.commands) >= entrySizeTarget {
 		p.add(p.commands)
 	}
 }
@@ -103,6 +104,7 @@ func (c *Coordinator) propose() {
 	if !c.entryClock.hasQuorum {
 		return
 	}
+	c.releasePreviewedRecords(timestamp)
 	for command := p.dealings.take(c.now); command != nil; command = p.dealings.take(c.now) {
 		p.add(append(p.commands, command...))
 		// One creation has up to 48 dealings in a row.

@@ -108,12 +108,16 @@ func (p *Preparer) prefetchCommands(commands []logformat.Command) {
 		case *preparedPayment:
 			requests = append(requests, command.Request)
 		case *preparedRecord:
-			if command.payment = p.openPayments.peek(command.Payment); command.payment != nil {
-				command.payment.PrefetchSeal()
-			}
+			p.findPayment(command)
 		}
 	}
 	p.loader.PrefetchWallets(requests)
+}
+
+func (p *Preparer) findPayment(record *preparedRecord) {
+	if record.payment = p.openPayments.peek(record.Payment); record.payment != nil {
+		record.payment.PrefetchSeal()
+	}
 }
 
 // PrefetchKeyBatches makes GetKeySummary faster for payments, which may be nil.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"sync"
+
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/logformat"
 	"github.com/cuvane/cuvane/internal/lib/prefetch"
@@ -65,3 +67,43 @@ func (l *Ledger) isValidRecord(commands []logformat.Command) bool {
 	}
 	return first.evaluation == p.Evaluation && first.signature.IsValid
 }
+
+// A RecordPreview holds records that are not in the log of Preparer's ledger yet.
+type RecordPreview struct {
+	Preparer *Preparer
+	Records  logformat.RecordBlock
+}
+
+// VerifyRecordPreviews verifies the signatures of previews together, so that the valid ones need no verification when their
+// entries arrive. Any goroutine may call it.
+func VerifyRecordPreviews(previews []RecordPreview) {
+	defer ignoreDefect()
+	records := previewPool.Get().(*[]preparedRecord)
+	defer func() {
+		*records = truncate(*records)
+		previewPool.Put(records)
+	}()
+	for _, preview := range previews {
+		for i := range preview.Records {
+			*records = append(*records, preparedRecord{Record: &preview.Records[i]})
+			preview.Preparer.findPayment(&(*records)[len(*records)-1])
+		}
+	}
+	var batch recordBatch
+	remaining := *records
+	for _, preview := range previews {
+		for i := range preview.Records {
+			batch.add(&remaining[i], remaining[i].payment, preview.Preparer.loader.FindFinalKeyBatch)
+		}
+		remaining = remaining[len(preview.Records):]
+	}
+	batch.verify(previews[0].Preparer)
+	for _, record := range batch.records {
+		//guard:require I3 TestPreviewSparesOnlyTheVerificationOfAValidRecord
+		if record.signature.IsValid {
+			record.evaluation.ValidSignature.Store(new(string(record.signature.Signature)))
+		}
+	}
+}
+
+var previewPool = sync.Pool{New: func() any { return new([]preparedRecord) }}

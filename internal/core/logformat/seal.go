@@ -185,7 +185,12 @@ const minRecordedSize = 32
 
 // AppendRecordBlock appends the command for block.
 func AppendRecordBlock(commands []byte, block RecordBlock) []byte {
-	commands = binary.AppendUvarint(append(commands, tagRecordBlock), uint64(len(block)))
+	return block.Append(append(commands, tagRecordBlock))
+}
+
+// Append appends the encoding of block, without a command header.
+func (block RecordBlock) Append(commands []byte) []byte {
+	commands = binary.AppendUvarint(commands, uint64(len(block)))
 	var previous PaymentID
 	for i := range block {
 		record := &block[i]
@@ -195,7 +200,15 @@ func AppendRecordBlock(commands []byte, block RecordBlock) []byte {
 }
 
 func (c *CommandDecoder) readRecordBlock(d *codec.Decoder) RecordBlock {
-	block := extendList(&c.records, readMemberCount(d, minRecordedSize))
+	return RecordBlock(extendList(&c.records, readMemberCount(d, minRecordedSize))).read(d)
+}
+
+// ReadRecordBlock reads what RecordBlock.Append wrote.
+func ReadRecordBlock(d *codec.Decoder) RecordBlock {
+	return make(RecordBlock, readMemberCount(d, minRecordedSize)).read(d)
+}
+
+func (block RecordBlock) read(d *codec.Decoder) RecordBlock {
 	var previous PaymentID
 	for i := range block {
 		block[i] = Record{Payment: ReadPaymentID(d, &previous), Signature: d.ReadBytes(), OmitsR: d.ReadBool()}

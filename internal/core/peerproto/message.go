@@ -62,6 +62,7 @@ const (
 	kindCertificateRequest
 	kindCertificateSignature
 	kindNodeHeartbeat
+	kindRecordPreview
 )
 
 func newMessage(kind messageKind) Message {
@@ -98,6 +99,8 @@ func newMessage(kind messageKind) Message {
 		return new(OpenRequest)
 	case kindMaskShares:
 		return new(MaskShares)
+	case kindRecordPreview:
+		return new(RecordPreview)
 	case kindKeyMessage:
 		return new(KeyProposal)
 	case kindForwardedDealing:

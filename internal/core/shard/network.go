@@ -48,6 +48,8 @@ func (s *Set) HandleMessage(link peers.Link, shard cluster.Shard, message peerpr
 		s.History.HandleRequest(link.Peer, shard, message)
 	case *peerproto.SegmentReply:
 		s.History.HandleReply(link.Peer, message)
+	case *peerproto.RecordPreview:
+		s.handleRecordPreview(link.Peer, shard, message)
 	case *peerproto.Commitments:
 		s.Pool.HandleCommitments(link, message)
 	default:

@@ -21,6 +21,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/intake"
 	"github.com/cuvane/cuvane/internal/core/keygen"
 	"github.com/cuvane/cuvane/internal/core/latency"
+	"github.com/cuvane/cuvane/internal/core/ledger"
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 	"github.com/cuvane/cuvane/internal/core/peerproto"
 	"github.com/cuvane/cuvane/internal/core/peers"
@@ -45,6 +46,8 @@ const maxQueuedTasks = 1 << 14
 type Queues struct {
 	// Foreground holds the queues that payments wait for.
 	Foreground []work.Runner
+	// Deferrable holds the queues that no payment waits for if they run within coordinator.MaxDeferral.
+	Deferrable []work.Runner
 	// Background holds tasks of milliseconds that no payment waits for, such as key generation.
 	Background work.Runner
 }
@@ -67,20 +70,21 @@ type Set struct {
 	// SpareCapacity paces all work that no payment waits for.
 	SpareCapacity work.SpareCapacity
 
-	config       Config
-	credentials  atomic.Pointer[secrets.Credentials]
-	links        linkTable
-	successors   successorTable
-	clusterID    cluster.ID
-	network      peers.Network
-	signer       *signer.Signer
-	receipts     *receipt.Service
-	shards       []*Shard
-	cacheBudget  *state.CacheBudget
-	background   *work.Queue[func()]
-	throttle     throttle
-	queueMeter   queueMeter
-	preparations preparationQueue
+	config         Config
+	credentials    atomic.Pointer[secrets.Credentials]
+	links          linkTable
+	successors     successorTable
+	clusterID      cluster.ID
+	network        peers.Network
+	signer         *signer.Signer
+	receipts       *receipt.Service
+	shards         []*Shard
+	cacheBudget    *state.CacheBudget
+	background     *work.Queue[func()]
+	throttle       throttle
+	queueMeter     queueMeter
+	preparations   preparationQueue
+	recordPreviews *work.FairQueue[ledger.RecordPreview]
 	// forwardedChecks feeds background.
 	forwardedChecks *keygen.CheckQueues
 	resharingPacer  keygen.Pacer
@@ -131,14 +135,15 @@ func NewSet(config Config) *Set {
 		Self: config.Self, GetCredentials: s.GetCredentials, Network: s.network, Notify: notify,
 	})
 	s.Intake = s.newIntake()
-	s.preparations = newPreparationQueue(notify)
+	s.preparations, s.recordPreviews = newPreparationQueue(notify), newRecordPreviewQueue(notify)
 	s.throttle = throttle{background: s.background, spare: &s.SpareCapacity, getTime: config.Clock.GetMonotonicTime}
 	s.forwardedChecks = keygen.NewCheckQueues(s.background)
 	s.Queues = Queues{
 		Foreground: []work.Runner{
-			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
+			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
 			s.Coordinators.Answers, s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications, s.Intake.RoleLookups,
 		},
+		Deferrable: []work.Runner{s.signer.NonceRequests, s.recordPreviews},
 		Background: s.background,
 	}
 	spools := config.Storage.ListSpools()
