@@ -328,3 +328,21 @@ func TestSupersededRefusalHasNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestPreviewSparesOnlyTheVerificationOfAValidRecord(t *testing.T) {
+	f := newFixture(t)
+	valid, invalid := newSeal(f.reserve("valid", 1).Open), newSeal(f.reserve("invalid", 1).Open)
+	f.apply(logformat.AppendSealBlock(nil, logformat.SealBlock{valid, invalid}))
+	records := logformat.RecordBlock{newRecord(valid), {Payment: invalid.Payment, Signature: make([]byte, 32), OmitsR: true}, {Payment: 99, Signature: make([]byte, 64)}}
+	VerifyRecordPreviews([]RecordPreview{{f.preparer, records[1:]}, {f.preparer, records[:1]}})
+	f.expect(f.getPayment("valid"), "signing")
+	verifiedCount := 0
+	f.preparer.verifySignatures = func(signatures []*state.RecordedSignature) {
+		verifiedCount += len(signatures)
+		verifyFakeSignatures(signatures)
+	}
+	f.apply(logformat.AppendRecordBlock(nil, records))
+	expectEqual(t, "the verified records", verifiedCount, 1)
+	f.expect(f.getPayment("valid"), "signed")
+	f.expect(f.getPayment("invalid"), "signing")
+}

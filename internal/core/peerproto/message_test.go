@@ -60,6 +60,7 @@ func listSampleMessages() []Message {
 		&Objection{Index: 1, Abort: logformat.Abort{Payment: 2, Digest: [32]byte{3}, Objector: 4, Message: "objection", Signature: [64]byte{5}}},
 		&CancelRequest{Index: 2, Round: 3},
 		&ObjectionNotice{Round: 300},
+		&RecordPreview{Records: logformat.RecordBlock{{Payment: 300, Signature: make([]byte, 32), OmitsR: true}, {Payment: 2, Signature: make([]byte, 65)}}},
 		&OpenRequest{Payments: []logformat.PaymentID{300, 1}, NeedsSignatures: true},
 		&MaskShares{IsFast: true, Members: []MaskShare{{Payment: 1, Share: group.Scalar{2}}, {Payment: 4, Share: group.Scalar{5}, Signature: &[64]byte{3}}}},
 		&KeyProposal{logformat.KeyMessage{Kind: logformat.KeyRepair, Batch: 2, Operator: 3, Data: data, Signature: [64]byte{4}}},
