@@ -2,10 +2,12 @@ package node
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/placement"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/core/work"
@@ -51,6 +53,9 @@ type foregroundQueue struct {
 	// turnCount is the number of items that were queued when the current turn began, and are not taken
 	// yet. Only the scheduled runBatch uses it, before it clears isScheduled.
 	turnCount int
+	// If isDeferrable is set, the items of the current turn are due at deadline, and later ones from nextDeadline on.
+	isDeferrable           bool
+	deadline, nextDeadline time.Time
 }
 
 // tryMarkScheduled reports whether the caller must add q.runBatch to the worker pool.
@@ -69,8 +74,8 @@ func newScheduler(flush func(), fail func(error)) *scheduler {
 // setQueues must be called before other goroutines use the scheduler.
 func (s *scheduler) setQueues(queues shard.Queues) {
 	s.background = queues.Background
-	for _, runner := range queues.Foreground {
-		queue := &foregroundQueue{Runner: runner}
+	for index, runner := range slices.Concat(queues.Foreground, queues.Deferrable) {
+		queue := &foregroundQueue{Runner: runner, isDeferrable: index >= len(queues.Foreground)}
 		queue.runBatch = func() { s.runBatch(queue) }
 		s.foreground = append(s.foreground, queue)
 	}
@@ -115,7 +120,14 @@ func (s *scheduler) ScheduleWork() {
 		return // The set is still being built, and setQueues follows.
 	}
 	for _, queue := range s.foreground {
-		if queue.tryMarkScheduled() {
+		switch {
+		case !queue.tryMarkScheduled():
+		case queue.isDeferrable:
+			if queue.turnCount <= 0 {
+				queue.deadline = time.Now().Add(coordinator.MaxDeferral)
+			}
+			s.workers.pushDeferred(queue.runBatch, queue.deadline)
+		default:
 			s.workers.push(queue.runBatch)
 		}
 	}
@@ -125,6 +137,9 @@ func (s *scheduler) ScheduleWork() {
 func (s *scheduler) runBatch(queue *foregroundQueue) {
 	if queue.turnCount <= 0 {
 		queue.turnCount = min(queue.Len(), maxTurnSizePerCore*s.workers.coreCount)
+		if queue.isDeferrable {
+			queue.nextDeadline = time.Now().Add(coordinator.MaxDeferral)
+		}
 	}
 	process, count := queue.Take(maxBatchSize)
 	// Another core takes the rest of the turn at once. Later items wait behind the other tasks, or a queue
@@ -132,6 +147,11 @@ func (s *scheduler) runBatch(queue *foregroundQueue) {
 	push := s.workers.push
 	if queue.turnCount = min(queue.turnCount-max(count, 1), queue.Len()); queue.turnCount > 0 {
 		push = s.workers.pushOverdue
+	} else {
+		queue.deadline = queue.nextDeadline
+	}
+	if deadline := queue.deadline; queue.isDeferrable {
+		push = func(run func()) { s.workers.pushDeferred(run, deadline) }
 	}
 	queue.isScheduled.Store(false)
 	if queue.tryMarkScheduled() {

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/coordinator"
 	"github.com/cuvane/cuvane/internal/core/shard"
 	"github.com/cuvane/cuvane/internal/core/work"
 )
@@ -172,8 +174,36 @@ func TestLongBacklogYieldsBeforeItsEnd(t *testing.T) {
 // runNextTask stands for a worker of a pool that is not started.
 func runNextTask(pool *workerPool) {
 	pool.mutex.Lock()
-	task := pool.tasks[0]
-	pool.tasks = pool.tasks[1:]
+	run := pool.removeNextTask(time.Now())
 	pool.mutex.Unlock()
-	task.run()
+	run()
+}
+
+func TestDeferrableQueueYieldsUntilItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(func() {}, nil)
+		queue := work.NewQueue(1<<30, s.ScheduleWork, func([]int) {})
+		s.setQueues(shard.Queues{Deferrable: []work.Runner{queue}, Background: work.NewTaskQueue(1, s.ScheduleWork)})
+		expectAfterTasks := func(taskCount, expected int) {
+			t.Helper()
+			for range taskCount {
+				runNextTask(s.workers)
+			}
+			if queue.Len() != expected {
+				t.Fatalf("the queue has %d items, expected %d", queue.Len(), expected)
+			}
+		}
+		for item := range 3 * maxBatchSize {
+			queue.Push(item)
+		}
+		expectAfterTasks(1, 2*maxBatchSize)
+		var repeat func()
+		repeat = func() { s.workers.push(repeat) }
+		repeat()
+		expectAfterTasks(10, 2*maxBatchSize)
+		time.Sleep(coordinator.MaxDeferral + time.Millisecond)
+		expectAfterTasks(2, 0)
+		queue.Push(0)
+		expectAfterTasks(10, 1)
+	})
 }

@@ -22,6 +22,11 @@ type queuedTask struct {
 	queuedAt time.Time
 }
 
+type deferredTask struct {
+	run      func()
+	deadline time.Time
+}
+
 type worker struct {
 	wakeup chan struct{}
 	// taskStartedAt is zero while the worker is idle.
@@ -38,9 +43,11 @@ type workerPool struct {
 	poller    networkPoller
 
 	// mutex guards the fields below, and those of the workers.
-	mutex   sync.Mutex
-	tasks   []queuedTask
-	workers []*worker
+	mutex sync.Mutex
+	tasks []queuedTask
+	// deferredTasks run only while tasks is empty, or after their deadline. They are ordered by that.
+	deferredTasks []deferredTask
+	workers       []*worker
 	// idle is a stack, so that the next worker is the one most likely to be in a CPU cache.
 	idle []*worker
 	// waking is the worker that has been woken and has not looked for a task yet, or nil.
@@ -114,12 +121,35 @@ func (p *workerPool) pushOverdue(run func()) {
 	p.adjustWorkers(now)
 }
 
+// pushDeferred queues run for a core that has nothing else to do, or else for deadline.
+func (p *workerPool) pushDeferred(run func(), deadline time.Time) {
+	now := time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, _ := slices.BinarySearchFunc(p.deferredTasks, deadline, func(task deferredTask, deadline time.Time) int { return task.deadline.Compare(deadline) })
+	p.deferredTasks = slices.Insert(p.deferredTasks, index, deferredTask{run, deadline})
+	p.adjustWorkers(now)
+}
+
+// removeNextTask returns nil if there is none. The caller holds mutex.
+func (p *workerPool) removeNextTask(now time.Time) (run func()) {
+	switch {
+	case len(p.deferredTasks) > 0 && (len(p.tasks) == 0 || now.After(p.deferredTasks[0].deadline)):
+		run = p.deferredTasks[0].run
+		p.deferredTasks = slices.Delete(p.deferredTasks, 0, 1)
+	case len(p.tasks) > 0:
+		run = p.tasks[0].run
+		p.tasks = slices.Delete(p.tasks, 0, 1)
+	}
+	return run
+}
+
 // adjustWorkers wakes a worker if the oldest task needs one. The caller holds mutex.
 func (p *workerPool) adjustWorkers(now time.Time) {
-	if len(p.tasks) == 0 || p.waking != nil || !p.isStarted {
+	if len(p.tasks)+len(p.deferredTasks) == 0 || p.waking != nil || !p.isStarted {
 		return
 	}
-	isOverdue := now.Sub(p.tasks[0].queuedAt) >= maxQueueDelay
+	isOverdue := len(p.deferredTasks) > 0 || now.Sub(p.tasks[0].queuedAt) >= maxQueueDelay
 	if 2*p.countActiveWorkers() < p.coreCount || isOverdue && p.countBusyCores(now) < p.coreCount {
 		p.accountBusyTime(now)
 		p.wakeWorker()
@@ -171,14 +201,14 @@ func (p *workerPool) takeTask(w *worker) func() {
 		if p.waking == w {
 			p.waking = nil
 		}
-		if len(p.tasks) > 0 {
-			run := p.tasks[0].run
-			p.tasks, w.taskStartedAt = slices.Delete(p.tasks, 0, 1), time.Now()
-			p.adjustWorkers(w.taskStartedAt)
+		now := time.Now()
+		if run := p.removeNextTask(now); run != nil {
+			w.taskStartedAt = now
+			p.adjustWorkers(now)
 			w.hasLastCore = p.countActiveWorkers() >= p.coreCount
 			return run
 		}
-		p.accountBusyTime(time.Now())
+		p.accountBusyTime(now)
 		p.idle, w.taskStartedAt = append(p.idle, w), time.Time{}
 		p.mutex.Unlock()
 		<-w.wakeup

@@ -41,7 +41,7 @@ func (s ecdsaScheme) prepareRound(criteria *signerCriteria, round *round) cluste
 // signers that the ranking chooses. While an earlier key epoch is in use, an order would discard its correlations (K5).
 func (c *Coordinator) reserveNonces() {
 	stock := c.service.config.GetStock()
-	if stock == nil || c.now < c.nextReserveAt || c.getQuorumRoundTrip() < max(minReserveRoundTrip, c.service.config.MinDirectRoundTrip) {
+	if stock == nil || c.now < c.nextReserveAt || c.service.config.Peers.GetView().QuorumDistance < max(minReserveRoundTrip, c.service.config.MinDirectRoundTrip) {
 		return
 	}
 	c.nextReserveAt = c.now + reserveInterval
