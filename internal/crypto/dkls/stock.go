@@ -9,7 +9,6 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/crypto/party"
-	"github.com/cuvane/cuvane/internal/crypto/supply"
 )
 
 const (
@@ -23,9 +22,9 @@ const (
 	// a signer can waste by failing orders to less than half of those that payments use.
 	orderTimeoutTicks = uint64(time.Second / TickInterval)
 	// reserveSize nonces carry a sudden load until the orders for its demand arrive. They are kept for reserveTicks after a
-	// call of Stock.Reserve, and ordered only while the correlations with each signer exceed minSpareCorrelations.
+	// call of Stock.Reserve, and ordered only while the pool has minSpareBatches for each signer.
 	reserveSize, reserveTicks = 2 * MaxMembers, int(10 * time.Second / TickInterval)
-	minSpareCorrelations      = 4 * supply.BatchSize
+	minSpareBatches           = 4
 )
 
 // token is a signer's random name for the nonces that it has stored for one order.
@@ -178,7 +177,7 @@ func (e *Engine) canOrderFrom(signers [party.Threshold]party.NodeID) bool {
 // hasSpareCorrelations is false while replacements would take oblivious transfers.
 func (e *Engine) hasSpareCorrelations(signers [party.Threshold]party.NodeID) bool {
 	return !slices.ContainsFunc(signers[:], func(node party.NodeID) bool {
-		return node != e.self && (e.supplier.CountCorrelations(node) < minSpareCorrelations || !e.supplier.HasContributors(node))
+		return node != e.self && (e.supplier.CountCurrentBatches(node) < minSpareBatches || !e.supplier.HasContributors(node))
 	})
 }
 

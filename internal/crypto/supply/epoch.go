@@ -32,3 +32,11 @@ func (s *Supplier) DropPoolBefore(peer party.NodeID, epoch api.KeyEpoch) {
 	}
 	b.promoteSegments()
 }
+
+// CountCurrentBatches returns the number of complete batches of this key epoch that this node holds as Bob for a connected peer.
+func (s *Supplier) CountCurrentBatches(peer party.NodeID) int {
+	if p := s.findConnectedPeer(peer); p != nil && p.isSynchronized {
+		return p.bob.epochCounts[s.config.KeyEpoch]
+	}
+	return 0
+}
