@@ -74,8 +74,8 @@ func newScheduler(flush func(), fail func(error)) *scheduler {
 // setQueues must be called before other goroutines use the scheduler.
 func (s *scheduler) setQueues(queues shard.Queues) {
 	s.background = queues.Background
-	for index, runner := range slices.Concat(queues.Foreground, queues.Deferrable) {
-		queue := &foregroundQueue{Runner: runner, isDeferrable: index >= len(queues.Foreground)}
+	for _, runner := range queues.Foreground {
+		queue := &foregroundQueue{Runner: runner, isDeferrable: slices.Contains(queues.Deferrable, runner)}
 		queue.runBatch = func() { s.runBatch(queue) }
 		s.foreground = append(s.foreground, queue)
 	}

@@ -183,7 +183,7 @@ func TestDeferrableQueueYieldsUntilItsDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newScheduler(func() {}, nil)
 		queue := work.NewQueue(1<<30, s.ScheduleWork, func([]int) {})
-		s.setQueues(shard.Queues{Deferrable: []work.Runner{queue}, Background: work.NewTaskQueue(1, s.ScheduleWork)})
+		s.setQueues(shard.Queues{Foreground: []work.Runner{queue}, Deferrable: []work.Runner{queue}, Background: work.NewTaskQueue(1, s.ScheduleWork)})
 		expectAfterTasks := func(taskCount, expected int) {
 			t.Helper()
 			for range taskCount {

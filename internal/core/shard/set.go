@@ -46,7 +46,7 @@ const maxQueuedTasks = 1 << 14
 type Queues struct {
 	// Foreground holds the queues that payments wait for.
 	Foreground []work.Runner
-	// Deferrable holds the queues that no payment waits for if they run within coordinator.MaxDeferral.
+	// Deferrable holds those of Foreground that delay no payment if they run within coordinator.MaxDeferral.
 	Deferrable []work.Runner
 	// Background holds tasks of milliseconds that no payment waits for, such as key generation.
 	Background work.Runner
@@ -140,8 +140,8 @@ func NewSet(config Config) *Set {
 	s.forwardedChecks = keygen.NewCheckQueues(s.background)
 	s.Queues = Queues{
 		Foreground: []work.Runner{
-			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
-			s.Coordinators.Answers, s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications, s.Intake.RoleLookups,
+			s.Intake.Verifications, s.signer.Rounds, s.signer.MaskShares, s.signer.NonceRequests, s.Coordinators.Openings, s.Coordinators.DiskReads, s.preparations,
+			s.Coordinators.Answers, s.signer.ECDSASteps, s.signer.ECDSASupply, s.receipts.Signings, s.receipts.Verifications, s.Intake.RoleLookups, s.recordPreviews,
 		},
 		Deferrable: []work.Runner{s.signer.NonceRequests, s.recordPreviews},
 		Background: s.background,

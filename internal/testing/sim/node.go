@@ -306,7 +306,7 @@ func (p *process) ScheduleWork() {
 	p.schedule(w.drawDuration(w.schedulingDelay), func() {
 		p.isWorkScheduled = false
 		queues := p.set.Queues
-		for _, queue := range slices.Concat(queues.Foreground, queues.Deferrable, []work.Runner{queues.Background}) {
+		for _, queue := range slices.Concat(queues.Foreground, []work.Runner{queues.Background}) {
 			for queue.Len() > 0 {
 				process, _ := queue.Take(1 + w.random.IntN(8))
 				p.schedule(w.drawDuration(w.schedulingDelay), process)
