@@ -130,7 +130,7 @@ func (c *Coordinator) advanceBlock(b *block) error {
 	}
 	if b.phaseCounts[phaseSigning] == 0 {
 		c.stopSigning(b)
-	} else if !b.awaitsVoid && c.now >= b.roundTimer.deadline && !c.extendDirectRound(b) {
+	} else if !b.awaitsVoid && c.now >= b.roundTimer.deadline {
 		c.startRound(b)
 	}
 	return c.advanceOpening(b)

@@ -33,8 +33,6 @@ type round struct {
 	logTime int64
 	// isClosed says that a Close was proposed before the round's entry was applied.
 	isClosed bool
-	// isExtended is set by extendDirectRound.
-	isExtended bool
 	// hasFixedNonces says that the requests name precomputed nonces, as those of a direct round must.
 	hasFixedNonces bool
 	// followsClose says that the round has waited for a Close or a Void, so its duration is no sample.

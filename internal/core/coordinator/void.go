@@ -20,9 +20,6 @@ import (
 // voteAvoidDuration is how long avoidSigners has an effect. Honest signers are named too, after a lost connection.
 const voteAvoidDuration = 5 * time.Second
 
-// maxExtension bounds the wait of extendDirectRound. A collection delays a busy node by less.
-const maxExtension = 80 * time.Millisecond
-
 // pinProgress is what a coordinator has seen and done about the pin of one payment.
 type pinProgress struct {
 	// reported is the pin as of the latest HandlePayment.
@@ -130,26 +127,6 @@ func (c *Coordinator) closeRoundsOfQuietSigners() {
 			b.roundTimer.deadline = min(b.roundTimer.deadline, c.now)
 		}
 	}
-}
-
-// extendDirectRound puts off the timeout of b's direct round, and reports whether it has. A Close costs three round trips, so a signer that
-// has shown to be running since the request is worth two. It may only be collecting garbage.
-func (c *Coordinator) extendDirectRound(b *block) bool {
-	if len(b.rounds) != 1 {
-		return false
-	}
-	r, roundTrip := b.rounds[0], c.getQuorumRoundTrip()
-	if !r.isDirect() || r.isClosed || r.isExtended || r.objectors != 0 {
-		return false
-	}
-	for rank, node := range r.signers {
-		isRunning := node == c.service.config.Self || c.config.HeardAt[node.Operator()-1] >= r.sentAt+roundTrip && !c.isQuiet(node)
-		if r.replies[rank] == nil && !isRunning {
-			return false
-		}
-	}
-	r.isExtended, b.roundTimer.deadline = true, c.now+min(2*roundTrip, maxExtension)
-	return true
 }
 
 // hasProbablyFailed reports whether voter has been quiet for twice the timeout, while two others are not. Otherwise this node's own
