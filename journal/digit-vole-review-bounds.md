@@ -21,7 +21,7 @@ A model that wrote none of [the digit VOLE](digit-vole.md) derived these bounds 
 2. **A1 was too weak for any such bound.** It allowed a guess of any set. With guesses that each exclude `Q′` values, Bob would gain `Q′·2^-128` from every batch. The bound needs what the extension really offers: a guess names all four bits of one tree.
 3. **The range of `N` differs between the parties.** The bound against Alice stays below `2^-80` up to `N = 2^44`. The one against Bob is `2^-76.2` there, and `2^-80` only up to `N = 2^40`. That is 2.4 years at 3,560 payments a second, with four instances of each facing two dishonest signers. It is a distance of 256-bit strings from uniform residues, for which no attack is known, and the bit VOLE's is nine times larger.
 
-None needs a change of the code.
+None needs a change of the code. The argument now has all three corrections, and `TestExtensionCheckPassesOnlyForAllGuessedBitsOfATree` checks the second.
 
 ## A dishonest Alice
 
@@ -38,7 +38,7 @@ None needs a change of the code.
 
 ## A dishonest Bob
 
-**Trees.** At each level the node that he lacks is `Δ` XOR a value that he knows. So each correction and each block of the missing pad is `E_k(x) ⊕ x`, or that XOR `Δ`, for an `x` that is a bijection of `Δ`. Each key has one such `x`. A query to `E_k` or its inverse then excludes at most two values of `Δ`, which gives `2·Q′/2^128` for any number of instances. `Q′` includes the 100,240 blocks of each instance that involve only known nodes or position 0. Without `σ`, the output of `E_k` would not depend on `Δ` when `β_l = 1`, and one inverse query would give `Δ`.
+**Trees.** At each level the node that he lacks is `Δ` XOR a value that he knows. So each correction and each block of the missing pad is `E_k(x) ⊕ x`, or that XOR `Δ`, for an `x` that is a bijection of `Δ`. Each key has one such `x`. A query to `E_k` or its inverse then excludes at most two values of `Δ`, which gives `2·Q′/2^128` for any number of instances. `Q′` includes the 100,240 blocks of each instance that involve only known nodes or position 0. Without `σ`, the output of `E_k` would not depend on `Δ` when `β_l = 1`, and one inverse query would give `Δ`. The same hash, with `σ` and a new key for each use, is the `MITCCRH` of emp-tool (`emp-tool/utils/mitccrh.h`), which has circular inputs in garbled circuits.
 
 **Inputs.** The missing pads hide `a` in each `e_j`, `a[2]` hides it in `η`, and he can compute `μ`. He may choose `b` through the seed, which the functionality allows. Two seeds for one batch would use `a` twice, and Alice accepts one.
 
