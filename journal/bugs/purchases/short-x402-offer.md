@@ -10,7 +10,7 @@
 
 **Failed attempt.** Treating such an offer as unpayable broke the fault test `x402-expired-retry.mjs`, whose seller offers 5 s and accepts them. That test also needs the authorization to expire within 7 s, which rules out a higher minimum there.
 
-**Second fix.** The Go SDK, which the MCP server uses, now adds those 7 s to the first 8 s of an offer.
+**Second fix.** The Go SDK, which the MCP server uses, now adds those 7 s to the first 8 s of an offer. The Python SDK does the same.
 
 **Still open.** The TypeScript SDK cannot, for that fault test's sake: its retry after 7 s must find the authorization expired. Withholding an authorization that is still valid would pass it, but would lose purchases that the seller accepts. `sellers.test.ts` expects the failure.
 

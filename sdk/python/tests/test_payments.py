@@ -13,7 +13,7 @@ import pytest
 import cuvane
 from cuvane._chains.message import decode_message
 from support.cluster import SECOND_PAYEES, wait_until
-from support.servers import FEE_PAYER
+from support.servers import FEE_PAYER, Seller
 
 
 def test_request_id_is_paid_once(business, wallet, open_wallet):
@@ -138,6 +138,14 @@ def test_default_validity_follows_the_policy(base_business, open_wallet):
     base_business.edit_policy(max_authorization_seconds=3600)
     measure_validity("second")
     assert 400 < measure_validity("third") <= 600
+
+
+def test_seller_with_a_short_offer_has_all_of_it_to_settle(base_business, open_wallet, stack):
+    wallet, seller, started_at = open_wallet(base_business), Seller(stack, "base"), time.time()
+    seller.offer["maxTimeoutSeconds"] = 5
+    payload = wallet.encode_payment(wallet.fetch_purchase("order", seller.url).payment)
+    # Facilitators reject an authorization that has under 6 s left.
+    assert int(payload["authorization"]["validBefore"]) - 6 >= int(started_at) + 5
 
 
 def test_solana_transfer_with_another_fee_payer(solana_business, open_wallet):

@@ -24,6 +24,8 @@ _PAYMENT_FLOWS = ("authorization", "upfront", "escrow")
 _V1_NETWORKS = {8453: "base", 84532: "base-sepolia", "mainnet": "solana", "devnet": "solana-devnet"}
 # The validity that the reference facilitator requires an authorization to have left.
 _FACILITATOR_MARGIN_SECONDS = 6
+# The part of an offer's time that comes on top of that margin.
+_MAX_SHORT_OFFER_SECONDS = 8
 # The compute budget and the memo's limit are those of the reference client.
 _COMPUTE_UNIT_LIMIT = 20_000
 _COMPUTE_UNIT_PRICE = 1
@@ -138,8 +140,9 @@ def _parse_base_terms(account: BaseAccount, extra: Document, max_timeout_seconds
 
 
 async def _build_authorization(max_timeout_seconds: int, request: BuildRequest) -> Build:
-    seconds = min(max_timeout_seconds, DEFAULT_VALIDITY_SECONDS, request.max_validity_seconds)
-    # validBefore is rounded down to a second, so the least validity leaves between 1 and 2 s beyond the margin.
+    # validBefore is rounded down to a second, so a short offer needs 1 s more than the margin to get all its time.
+    short_seconds = min(max_timeout_seconds, _MAX_SHORT_OFFER_SECONDS) + _FACILITATOR_MARGIN_SECONDS + 1
+    seconds = min(max(max_timeout_seconds, short_seconds), DEFAULT_VALIDITY_SECONDS, request.max_validity_seconds)
     seconds = max(seconds, _FACILITATOR_MARGIN_SECONDS + 2)
     build = await BaseAuthorization(seconds).build_transaction(request)
     lifetime_ms = 1000 * (seconds - _FACILITATOR_MARGIN_SECONDS) - request.cluster_time % 1000
