@@ -139,7 +139,7 @@ type PendingChangeError struct {
 
 func (e *PendingChangeError) Error() string {
 	if notBefore := e.Change.NotBefore; !notBefore.IsZero() {
-		return fmt.Sprintf("change %s waits for the business's withdrawal_delay_seconds until %s, and an admin's freeze cancels it",
+		return fmt.Sprintf("change %s waits for the business's withdrawal_delay_seconds until %s, and an admin's freeze of the business cancels it",
 			e.Change.ID, notBefore.Add(time.Second-1).UTC().Format(time.RFC3339))
 	}
 	return fmt.Sprintf("change %s is pending: %d of %d admins have sent it", e.Change.ID, len(e.Change.SentBy), e.Change.Required)

@@ -108,9 +108,9 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 		case "key":
 			settings.Key, flagError = s.resolveKeyReference(value)
 		case "key-command":
-			settings.KeyCommand = getCommandFlag(flag)
+			settings.KeyCommand, flagError = resolveCommandFlag(flag)
 		case "passphrase-command":
-			settings.PassphraseCommand = getCommandFlag(flag)
+			settings.PassphraseCommand, flagError = resolveCommandFlag(flag)
 		case "platform-key":
 			settings.PlatformKey, flagError = s.resolveKeyReference(value)
 		case "business":
@@ -135,12 +135,17 @@ func (s *session) applyProfileFlags(command *cobra.Command, settings *profile.Pr
 	return err
 }
 
-// getCommandFlag returns a program and its arguments. An empty program clears the setting.
-func getCommandFlag(flag *pflag.Flag) []string {
-	if command := flag.Value.(pflag.SliceValue).GetSlice(); command[0] != "" { //nolint:errcheck // It is a StringArray.
-		return command
+// resolveCommandFlag returns a program and its arguments. An empty program clears the setting. A relative path becomes absolute,
+// or else a later command would run the file of that name in its own working directory.
+func resolveCommandFlag(flag *pflag.Flag) (command []string, err error) {
+	command = flag.Value.(pflag.SliceValue).GetSlice() //nolint:errcheck // It is a StringArray.
+	if command[0] == "" {
+		return nil, nil
 	}
-	return nil
+	if filepath.Base(command[0]) != command[0] {
+		command[0], err = filepath.Abs(command[0])
+	}
+	return command, err
 }
 
 // resolveCAFile checks the file and makes its path absolute. An empty path clears the setting.

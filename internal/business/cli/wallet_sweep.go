@@ -20,7 +20,7 @@ import (
 )
 
 // maxOpenDeliveries bounds the withdrawals that wait for a relay, each of which can occupy a connection.
-const maxOpenDeliveries = 10_000
+const maxOpenDeliveries = 4096
 
 func newWalletSweepCommand() *cobra.Command {
 	options := withdrawOptions{withdrawsAll: true}
