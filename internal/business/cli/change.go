@@ -183,7 +183,7 @@ func (s *session) confirmAndSendChange(change *api.Change, baseHash api.Hash, op
 		if currentID, err := s.selectPolicy(change.Wallet).fetchFreezeID(); err != nil {
 			return err
 		} else if currentID != nil {
-			return s.liftFreeze(*currentID, options, question, send)
+			return s.liftFreeze(change.Wallet, *currentID, options, question, send)
 		}
 	}
 	if err := s.confirm(options.isConfirmed, question); err != nil {

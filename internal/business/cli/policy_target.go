@@ -25,6 +25,7 @@ type policyEditor interface {
 type policyTarget[P policyfile.Policy] struct {
 	*session
 	name        string
+	walletID    string
 	get         func() (*P, error)
 	put         func(next P, baseHash api.Hash) (*P, error)
 	sendFreeze  func() (*P, error)
@@ -48,7 +49,7 @@ func (s *session) selectPolicy(wallet string) policyEditor {
 		}
 	}
 	return &policyTarget[api.WalletPolicy]{
-		session: s, name: "wallet " + wallet, hash: policy.HashWallet,
+		session: s, name: "wallet " + wallet, walletID: wallet, hash: policy.HashWallet,
 		get: func() (*api.WalletPolicy, error) {
 			current, err := s.client.GetWallet(s.ctx, s.business, wallet)
 			if err != nil {
@@ -217,7 +218,7 @@ func (t *policyTarget[P]) unfreeze(options *unfreezeOptions) error {
 	if err := t.warnOfRecovery(); err != nil {
 		return err
 	}
-	return t.liftFreeze(*currentID, options, "Let "+t.name+" pay again under this policy?", func(freezeID *api.Hash) error {
+	return t.liftFreeze(t.walletID, *currentID, options, "Let "+t.name+" pay again under this policy?", func(freezeID *api.Hash) error {
 		*t.getFreezeID(current) = freezeID
 		return t.putNextVersion(current, baseHash)
 	})

@@ -138,7 +138,7 @@ func (c *caller) listChanges(request *http.Request) (any, error) {
 	if wallet := request.FormValue("wallet"); wallet != "" {
 		onlyWalletID = &wallet
 	}
-	freezes, err := c.fetchRepeatedFreezes(ctx, onlyWalletID)
+	freezes, err := review.FetchRepeatedFreezes(ctx, c.Client, c.Business, onlyWalletID)
 	if err != nil {
 		return nil, err
 	}

@@ -110,14 +110,14 @@ func (c *caller) getDiscardDetails(request *http.Request) (any, error) {
 	if err != nil || version == 0 {
 		return details, err
 	}
-	var base, successor policyVersion
-	for base, err = range c.listPolicyVersions(ctx, discarded.Wallet) {
-		if err != nil || base.number < version {
+	var base, successor review.PolicyVersion
+	for base, err = range review.ListPolicyVersions(ctx, c.Client, c.Business, discarded.Wallet) {
+		if err != nil || base.Number < version {
 			break
 		}
 		successor = base
 	}
-	if err != nil || base.number != version-1 {
+	if err != nil || base.Number != version-1 {
 		return details, err
 	}
 	if isEdit(edit) {
@@ -126,7 +126,7 @@ func (c *caller) getDiscardDetails(request *http.Request) (any, error) {
 			details.Edits, err = listEdits(base.Change, edit)
 		}
 	}
-	if err != nil || discarded.Reason != api.DiscardSuperseded || !successor.isFrozen || successor.Cause != (api.Hash{}) {
+	if err != nil || discarded.Reason != api.DiscardSuperseded || !successor.IsFrozen || successor.Cause != (api.Hash{}) {
 		return details, err
 	}
 	if edits, err := listEdits(base.Change, successor.Change); err != nil || len(edits) > 0 && !slices.Equal(edits, []string{"freeze"}) {
