@@ -91,7 +91,12 @@ type overlayFS struct{ vfs.FS }
 
 func (o overlayFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	if source, err := os.Readlink(path); err == nil {
-		if err := vfs.Copy(o.FS, source, path); err != nil {
+		// Another goroutine may be reading path, and would take a partial copy for damage.
+		temporaryPath := path + ".tmp"
+		if err := vfs.Copy(o.FS, source, temporaryPath); err != nil {
+			return nil, err
+		}
+		if err := o.Rename(temporaryPath, path); err != nil {
 			return nil, err
 		}
 	}
