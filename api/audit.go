@@ -65,6 +65,12 @@ func (e AuditExcerpt) ComputeHead(recovery Hash, recordHashes []Hash) AuditHead 
 	return AuditHead{Hash: sha256.Sum256(data)}
 }
 
+// BindNonce returns what operators sign instead of h, a result of [AuditExcerpt.ComputeHead], to attest that no change follows the
+// excerpt. The caller draws nonce, so that no node can answer with earlier signatures.
+func (h AuditHead) BindNonce(nonce Hash) AuditHead {
+	return AuditHead{Hash: sha256.Sum256(fmt.Appendf(nil, "cuvane-latest-changes-v1\n%s %s", h.Hash, nonce))}
+}
+
 // ComputeHash returns the SHA-256 hash of the position, as 8 big-endian bytes, and the record.
 func (r AuditRecord) ComputeHash() Hash {
 	return sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(r.Record)), r.Sequence), r.Record...))

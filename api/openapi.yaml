@@ -406,6 +406,12 @@ paths:
           description: The hash is that of these events between after and count, as in docs/certificates.md, and the signed count is 0.
         - {name: after, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The number of events before the excerpt.}
         - {name: from, in: query, schema: {type: integer, format: int64, minimum: 0}, description: The position of any change from count on. The search for the changes starts there.}
+        - name: nonce
+          in: query
+          schema: {$ref: "#/components/schemas/Hash"}
+          description: >
+            With an excerpt, the answer is 409 if a change follows count. The signed hash is then the SHA-256
+            of "cuvane-latest-changes-v1\n", hash, a space and nonce, both in hex.
       responses:
         "200":
           description: >

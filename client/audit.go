@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -54,6 +55,14 @@ func (c *Client) AttestExcerpt(ctx context.Context, business string, excerpt api
 		query = fmt.Sprintf("?count=%d&hash=%s&after=%d&excerpt=changes&from=%d", excerpt.Through, head.Hash, excerpt.After, laterChange)
 	}
 	return c.collectAttestations(ctx, business, query, head)
+}
+
+// AttestLatestChanges is [Client.AttestExcerpt] for an excerpt of changes, and fails if the business has a later change.
+func (c *Client) AttestLatestChanges(ctx context.Context, business string, excerpt api.AuditExcerpt, head api.AuditHead) ([]api.OperatorSignature, error) {
+	var nonce api.Hash
+	_, _ = rand.Read(nonce[:]) // it never fails
+	query := fmt.Sprintf("?count=%d&hash=%s&after=%d&excerpt=changes&nonce=%s", excerpt.Through, head.Hash, excerpt.After, nonce)
+	return c.collectAttestations(ctx, business, query, head.BindNonce(nonce))
 }
 
 // AttestHistory returns, for an admin, three operators' verified signatures on a recent head of the

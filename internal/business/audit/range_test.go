@@ -99,8 +99,8 @@ func TestRangeExportHidesNoEvent(t *testing.T) {
 		var output bytes.Buffer
 		header, epoch, _ := fetchHeader(ctx, f.admin, business)
 		header.Format, header.Range, header.Head.Hash, header.Attestations = exportFormatWithRange, &selected, api.Hash{}, nil
-		e := &rangeExporter{client: f.admin, header: header, output: bufio.NewWriter(&output)}
-		must(0, e.fetchChanges(ctx))
+		changes, _, err := fetchStoredChanges(ctx, f.admin, business)
+		e := &rangeExporter{client: f.admin, header: header, output: bufio.NewWriter(&output), changes: must(changes, err)}
 		must(0, exportStart(ctx, f.admin, header, epoch, e.output))
 		for i, end := range ends {
 			if start := append([]uint64{0}, ends...)[i]; i%2 == 0 {

@@ -2,11 +2,9 @@ package audit
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/cuvane/cuvane/api"
@@ -17,11 +15,7 @@ import (
 // An export of a range has all changes, which give the policies, but only the range's payments. The hash chain cannot cover that,
 // so the operators attest its records in excerpts, which together span the whole history (journal/state-certificates.md).
 
-const (
-	exportFormatWithRange = "cuvane-audit-v4"
-	// An excerpt of changes has one change, or stays within these bounds. Each change can cost a node a read of its bucket.
-	maxExcerptChangeCount, maxExcerptChangeSize = 32, 2 << 20
-)
+const exportFormatWithRange = "cuvane-audit-v4"
 
 // A Range selects the events from Since on and before Until. A zero time is no bound.
 type Range struct {
@@ -46,8 +40,8 @@ type rangeExporter struct {
 	client *client.Client
 	header *Header
 	output *bufio.Writer
-	// changes holds all of the business's, oldest first. The last ones may follow the header's head.
-	changes []api.AuditRecord
+	// The last of changes may follow the header's head.
+	changes storedChanges
 }
 
 // ExportRange is Export for the payments of one range. Its time and memory grow with the changes, and not with other payments.
@@ -58,7 +52,7 @@ func ExportRange(ctx context.Context, c *client.Client, business string, selecte
 	}
 	header.Format, header.Range, header.Head.Hash, header.Attestations = exportFormatWithRange, &selected, api.Hash{}, nil
 	e := &rangeExporter{client: c, header: header, output: bufio.NewWriter(destination)}
-	if err := e.fetchChanges(ctx); err != nil {
+	if e.changes, header.Recovery, err = fetchStoredChanges(ctx, c, business); err != nil {
 		return nil, err
 	}
 	earlierCount, err := e.countEvents(ctx, selected.startsAfter)
@@ -84,26 +78,6 @@ func ExportRange(ctx context.Context, c *client.Client, business string, selecte
 		return nil, err
 	}
 	return header, e.output.Flush()
-}
-
-func (e *rangeExporter) fetchChanges(ctx context.Context) error {
-	for from, hasMore := uint64(0), true; hasMore; hasMore = from != 0 {
-		page, err := e.client.GetAuditChanges(ctx, e.header.Business, from)
-		if err != nil {
-			return err
-		}
-		e.header.Recovery, e.changes = page.Recovery, append(e.changes, page.Changes...)
-		oldest := e.changes[len(e.changes)-1]
-		event, err := record.DecodeEvent(oldest.Record)
-		if err != nil {
-			return err
-		}
-		if from = event.Links.InBusiness; from >= oldest.Sequence {
-			return fmt.Errorf("change %d names %d as the previous one", oldest.Sequence, from)
-		}
-	}
-	slices.Reverse(e.changes)
-	return nil
 }
 
 // countEvents returns the number of events whose time satisfies isCounted, which must hold for no event after another.
@@ -154,42 +128,22 @@ func (e *rangeExporter) exportEvents(ctx context.Context, after, through uint64,
 	return nil
 }
 
-// findChange returns the index of the first change from sequence on.
-func (e *rangeExporter) findChange(sequence uint64) int {
-	index, _ := slices.BinarySearchFunc(e.changes, sequence, func(c api.AuditRecord, sequence uint64) int { return cmp.Compare(c.Sequence, sequence) })
-	return index
-}
-
 func (e *rangeExporter) exportChanges(ctx context.Context, after, through uint64) error {
-	for after < through {
-		changes, size := e.changes[e.findChange(after+1):e.findChange(through+1)], 0
-		excerpt, laterChange := api.AuditExcerpt{After: after, Through: through, HasOnlyChanges: true}, uint64(0)
-		for i, change := range changes {
-			if size += len(change.Record); i > 0 && (i == maxExcerptChangeCount || size > maxExcerptChangeSize) {
-				changes, excerpt.Through = changes[:i], changes[i-1].Sequence
-				break
-			}
-		}
-		if index := e.findChange(excerpt.Through); index < len(e.changes) {
-			laterChange = e.changes[index].Sequence
-		}
-		if err := e.writeExcerpt(ctx, excerpt, laterChange, changes); err != nil {
+	for _, part := range e.changes.split(after, through) {
+		if err := e.writeExcerpt(ctx, part.AuditExcerpt, part.laterChange, part.changes); err != nil {
 			return err
 		}
-		after = excerpt.Through
 	}
 	return nil
 }
 
 func (e *rangeExporter) writeExcerpt(ctx context.Context, excerpt api.AuditExcerpt, laterChange uint64, records []api.AuditRecord) error {
-	var hashes []api.Hash
 	for _, stored := range records {
-		hashes = append(hashes, stored.ComputeHash())
 		if err := writeLine(e.output, line{Sequence: stored.Sequence, Record: stored.Record}); err != nil {
 			return err
 		}
 	}
-	head := excerpt.ComputeHead(e.header.Recovery, hashes)
+	head := excerpt.ComputeHead(e.header.Recovery, hashRecords(records))
 	attestations, err := e.client.AttestExcerpt(ctx, e.header.Business, excerpt, laterChange, head)
 	if err != nil {
 		return err

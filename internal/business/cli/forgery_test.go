@@ -35,16 +35,18 @@ type forgery func(response *http.Response, body string) string
 
 // startForgingProxy returns the URL and the CA file of a proxy that stands in for every node.
 func startForgingProxy(t *testing.T, cluster *devcluster.Cluster, forge *atomic.Pointer[forgery]) (proxyURL, caFile string) {
+	return startForgingProxies(t, cluster, forge, 1)
+}
+
+// startForgingProxies is startForgingProxy with a proxy for each of the first count nodes. It returns the first one's URL.
+func startForgingProxies(t *testing.T, cluster *devcluster.Cluster, forge *atomic.Pointer[forgery], count int) (proxyURL, caFile string) {
 	description := cluster.Description()
-	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(description.Nodes[0].URL)))
-	proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(client.LoadRootCAs(description.CAFile))}}
-	server := httptest.NewUnstartedServer(proxy)
-	proxyURL, caFile = "https://"+server.Listener.Addr().String(), filepath.Join(t.TempDir(), "ca.pem")
-	proxy.ModifyResponse = func(response *http.Response) error {
+	var servers []*httptest.Server
+	modifyResponse := func(response *http.Response) error {
 		defer response.Body.Close()
 		body, err := io.ReadAll(response.Body)
-		for _, node := range description.Nodes {
-			body = bytes.ReplaceAll(body, []byte(node.URL), []byte(proxyURL))
+		for i, node := range description.Nodes {
+			body = bytes.ReplaceAll(body, []byte(node.URL), []byte(servers[i%count].URL))
 		}
 		if current := forge.Load(); current != nil {
 			body = []byte((*current)(response, string(body)))
@@ -54,10 +56,17 @@ func startForgingProxy(t *testing.T, cluster *devcluster.Cluster, forge *atomic.
 		response.Body = io.NopCloser(bytes.NewReader(body))
 		return err
 	}
-	server.StartTLS()
-	t.Cleanup(server.Close)
-	must(0, os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-	return proxyURL, caFile
+	for _, node := range description.Nodes[:count] {
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(node.URL)))
+		proxy.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: must(client.LoadRootCAs(description.CAFile))}}
+		proxy.ModifyResponse = modifyResponse
+		server := httptest.NewTLSServer(proxy)
+		t.Cleanup(server.Close)
+		servers = append(servers, server)
+	}
+	caFile = filepath.Join(t.TempDir(), "ca.pem")
+	must(0, os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: servers[0].Certificate().Raw}), 0o600))
+	return servers[0].URL, caFile
 }
 
 func forgeVerdict(response *http.Response, body string) string {

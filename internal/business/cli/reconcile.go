@@ -10,6 +10,7 @@ import (
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/client"
+	"github.com/cuvane/cuvane/internal/business/audit"
 	"github.com/cuvane/cuvane/internal/business/cli/review"
 	"github.com/cuvane/cuvane/internal/business/reconcile"
 )
@@ -20,6 +21,9 @@ const maxShownLines = 100
 type reconcileOptions struct {
 	reconcile.Options
 	isConfirmed, allowsMissingTransactions bool
+	// trustsOneNode reads only the changes that the list depends on, and needs one reachable node. It is off because that node can then
+	// lower the offsets. Turn it on if old history segments are lost for good (journal/recovery-drill.md).
+	trustsOneNode bool
 }
 
 func newReconcileCommand() *cobra.Command {
@@ -50,6 +54,8 @@ which a payment counts. See docs/recovery.md.`,
 		"count a line without groups only in those that its wallet has had since the recovery, instead of in all")
 	command.Flags().BoolVar(&options.allowsMissingTransactions, "allow-missing-transactions", false,
 		"accept lines without transaction, whose bytes another request ID may then have signed again")
+	command.Flags().BoolVar(&options.trustsOneNode, "trust-one-node", false,
+		"take the business's history from one node, which can then lower the totals, if three operators cannot attest it")
 	return defineRemote(command, func(s *session, paths []string) error { return s.reconcileBusiness(paths, options) })
 }
 
@@ -95,15 +101,7 @@ func (s *session) planReconciliation(paths []string, budget *api.Budget, options
 	if otherCount > 0 {
 		s.printContext(fmt.Sprintf("%d lines of other businesses are left out.\n", otherCount))
 	}
-	business, err := reconcile.Load(reconcile.Source{
-		WalletEditCount: budget.WalletEditCount, Wallets: s.client.ListWallets(s.business, "").All(s.ctx), Unreconciled: s.client.ListUnreconciled(s.business).All(s.ctx),
-		ListHistory: func(walletID string, kind api.ChangeKind) iter.Seq2[api.Change, error] {
-			if kind != "" {
-				return s.client.ListHistoryOfKind(s.business, kind).All(s.ctx)
-			}
-			return s.client.ListHistory(s.business, walletID).All(s.ctx)
-		},
-	})
+	business, err := s.loadReconciledBusiness(budget, options.trustsOneNode)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +110,28 @@ func (s *session) planReconciliation(paths []string, budget *api.Budget, options
 		err = check.CheckLine(senders[i].line, senders[i].sender)
 	}
 	return plan, err
+}
+
+func (s *session) loadReconciledBusiness(budget *api.Budget, trustsOneNode bool) (*reconcile.Business, error) {
+	source := reconcile.Source{
+		WalletEditCount: budget.WalletEditCount, Wallets: s.client.ListWallets(s.business, "").All(s.ctx), Unreconciled: s.client.ListUnreconciled(s.business).All(s.ctx),
+		ListHistory: func(walletID string, kind api.ChangeKind) iter.Seq2[api.Change, error] {
+			if kind != "" {
+				return s.client.ListHistoryOfKind(s.business, kind).All(s.ctx)
+			}
+			return s.client.ListHistory(s.business, walletID).All(s.ctx)
+		},
+	}
+	if trustsOneNode {
+		return reconcile.Load(source)
+	}
+	changes, err := audit.FetchChanges(s.ctx, s.client, s.business)
+	if err != nil {
+		return nil, fmt.Errorf("could not verify the business's history, so repeat the command, with --trust-one-node only if old segments are lost: %w", err)
+	}
+	//guard:effect I4 TestForgedHistoryLowersNoOffset
+	source.UseChanges(changes)
+	return reconcile.Load(source)
 }
 
 func (s *session) printPlan(plan *reconcile.Plan) {

@@ -18,12 +18,14 @@ func prepareListAuditChanges(_ *call, q *queryParser) (reader, error) {
 	return reader{list: func(l *query.Lister) (any, error) { return l.ListAuditChanges(from, limit) }}, nil
 }
 
+func parseAuditHash(text string) (hash api.Hash, isValid bool) {
+	err := hash.UnmarshalText([]byte(text))
+	return hash, err == nil
+}
+
 func prepareAttestHistory(_ *call, q *queryParser) (reader, error) {
 	head := api.AuditHead{Count: q.takeSequence("count")}
-	head.Hash = takeParameter(q, "hash", "64 hex digits", func(text string) (hash api.Hash, isValid bool) {
-		err := hash.UnmarshalText([]byte(text))
-		return hash, err == nil
-	})
+	head.Hash = takeParameter(q, "hash", "64 hex digits", parseAuditHash)
 	if q.err == nil && (head.Count == 0 || head.Hash == api.Hash{}) {
 		return reader{}, errors.New("query parameters count and hash are required, and must not be zero")
 	}
@@ -34,6 +36,9 @@ func prepareAttestHistory(_ *call, q *queryParser) (reader, error) {
 	excerpt, laterChange := api.AuditExcerpt{After: q.takeSequence("after"), Through: head.Count, HasOnlyChanges: kind == "changes"}, q.takeSequence("from")
 	if head.Count = 0; q.err == nil && excerpt.After >= excerpt.Through {
 		return reader{}, errors.New("query parameter after must be less than count")
+	}
+	if nonce := takeParameter(q, "nonce", "64 hex digits", parseAuditHash); nonce != (api.Hash{}) {
+		return reader{list: func(l *query.Lister) (any, error) { return nil, l.CheckLatestAuditExcerpt(excerpt, head) }, attested: new(head.BindNonce(nonce))}, nil
 	}
 	return reader{list: func(l *query.Lister) (any, error) { return nil, l.CheckAuditExcerpt(excerpt, laterChange, head) }, attested: &head}, nil
 }

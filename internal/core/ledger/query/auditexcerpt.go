@@ -49,6 +49,19 @@ func (r *Lister) ListAuditChanges(sequence uint64, limit int) (*api.AuditChanges
 	})
 }
 
+// CheckLatestAuditExcerpt is CheckAuditExcerpt for an excerpt that no change may follow.
+func (r *Lister) CheckLatestAuditExcerpt(excerpt api.AuditExcerpt, head api.AuditHead) error {
+	b, _, err := r.startPage(state.FullReadRoles, "")
+	if err != nil {
+		return err
+	}
+	//guard:reject I4 audit.TestFetchedChangesAreCompleteAndUnchanged
+	if b.LastChange > excerpt.Through {
+		return api.NewProblem(api.ProblemVersionConflict, "count is %d, but the latest change is event %d", excerpt.Through, b.LastChange)
+	}
+	return r.CheckAuditExcerpt(excerpt, 0, head)
+}
+
 // CheckAuditExcerpt tells admins and readers whether an excerpt of the business's history has head. The search for its changes
 // starts as in ListAuditChanges, at laterChange.
 func (r *Lister) CheckAuditExcerpt(excerpt api.AuditExcerpt, laterChange uint64, head api.AuditHead) error {
