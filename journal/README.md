@@ -115,6 +115,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A recovery names what it lost, instead of guessing a time range](reconciliation-list.md)
 - [Closing the gaps of the reconciliation list](reconciliation-gaps.md)
 - [Reconciliation sets offsets, which the command line computes](reconciliation-offsets.md)
+- [An independent drill and review of recoveries](recovery-drill.md)
 - [A removed replica copies the entries that it missed](backfill-of-a-removed-replica.md)
 - [Upgrading a cluster of 3908c69 under load](upgrade.md)
 

@@ -41,7 +41,7 @@ The switch to version 6 converts each business's queue to lines, also one that a
 
 No default is exact for a payee that a lost edit listed, for a payment that needed approvers, or for a key that was rotated and added again: two histories give the same survivors. Each default counts too much, the totals show it, and a key of the line corrects it. An edit that is repeated only after the unfreeze no longer changes a lost payment's counters. Version 5 followed it until midnight.
 
-The command trusts one node for the history. A dishonest one can make it omit an earlier line of a request ID that it lists again, or take a payee as listed.
+The first version trusted one node for the history. That node could remove all offsets, so [three operators now attest it](recovery-drill.md#one-node-could-remove-the-offsets).
 
 ## Found on the way
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -355,5 +356,25 @@ func TestOpenPaymentCountsInEachGroupThatItMayHave(t *testing.T) {
 		f.expect(f.sendPlan(reconcile.Options{HasKnownGroups: isMoved}), "ok")
 		f.expectGroupBudget("a", 100, 100, 0)
 		f.expectGroupBudget("b", 100, 100, 0)
+	}
+}
+
+// A withdrawal delay covers a raised business cap, and no list. A stolen quorum must not reset the total by an overflow.
+func TestWithdrawnOffsetFreesNoSignedAmountAndNoRequestID(t *testing.T) {
+	for _, amount := range []api.Amount{1, math.MaxUint64 - 101, math.MaxUint64 - 100, math.MaxUint64} {
+		f := newFixture(t)
+		f.expect(f.finish(f.reserve("signed", 100)), "signed")
+		f.expect(f.call(admin1, "POST", "/freeze", nil), "ok")
+		for _, offsets := range [][]api.Offset{{{Counter: api.CounterBusiness, Amount: amount}, {Counter: api.CounterWallet, Amount: amount}}, {}} {
+			list := f.newReconciliation(newLostPayment("lost", 0), newLostPayment("signed", 0))
+			list.Payments[0].Offsets, list.Payments[1].Offsets = offsets, []api.Offset{}
+			f.expect(f.postList(list), "ok")
+		}
+		f.expect(f.unfreezeBusiness(), "ok")
+		if signed := min(f.getBusinessBudget().Signed, f.getWallet("w").Budget.Signed); signed < 100 {
+			t.Errorf("a withdrawn offset of %d leaves a total of %d, expected at least 100", amount, signed)
+		}
+		f.expectUnknownOutcome(f.reserve("lost", 1))
+		f.expect(f.reserve("signed", 100), "signed")
 	}
 }

@@ -36,7 +36,7 @@ func (p *Participant) verifyCopiedState(copied Store, shard cluster.Shard) error
 			return store.AdoptSegments(opened)
 		}
 	}
-	p.logger.Info("verifying all history", "shard", shard, "reason", reason)
+	p.logger.Info("verifying all history", "shard", shard, "reason", reason.Error()) // The handler would print a storage error's stack.
 	_, state, err := copied.OpenShard(shard)
 	if err != nil {
 		return err

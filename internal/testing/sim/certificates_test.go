@@ -26,6 +26,7 @@ import (
 	"github.com/cuvane/cuvane/internal/core/policy"
 	"github.com/cuvane/cuvane/internal/node/storage/certificates"
 	"github.com/cuvane/cuvane/internal/operator/certified"
+	"github.com/cuvane/cuvane/internal/testing/knownbug"
 	"github.com/cuvane/cuvane/internal/testing/slowtest"
 )
 
@@ -254,10 +255,10 @@ func TestRequestsForCertificatesAreRateLimited(t *testing.T) {
 	})
 }
 
-// recordCounter counts the events that a State returns, and the lookups in its index.
+// recordCounter counts the events that a State returns, and the lookups in its index. scanCount has all scanned records.
 type recordCounter struct {
 	disk.State
-	count *int
+	count, scanCount *int
 }
 
 func (r recordCounter) Get(key []byte) ([]byte, bool, error) {
@@ -267,7 +268,7 @@ func (r recordCounter) Get(key []byte) ([]byte, bool, error) {
 
 func (r recordCounter) Scan(lower, upper []byte, descending bool, visit func(key, value []byte) bool) error {
 	return r.State.Scan(lower, upper, descending, func(key, value []byte) bool {
-		if key[0] == state.PrefixEvent {
+		if *r.scanCount++; key[0] == state.PrefixEvent {
 			*r.count++
 		}
 		return visit(key, value)
@@ -275,26 +276,32 @@ func (r recordCounter) Scan(lower, upper []byte, descending bool, visit func(key
 }
 
 // The verification still hashes each key of the index and of the catalog once, because nothing else shows that none is missing.
+// That part is the expected failure.
 func TestVerificationOfALaterBackupSkipsTheVerifiedPayments(t *testing.T) {
 	const paymentCount = 50
+	var violation error
 	runScript(t, func(s *scenario) {
 		n := s.nodes[0]
 		s.startCertifying()
 		s.wallet = s.addWallet((paymentCount + 1) * paymentAmount)
-		countReads := func(newPaymentCount int) (count int) {
+		countReads := func(newPaymentCount int) (count, scanCount int) {
 			s.payAndFlush(newPaymentCount)
 			s.waitForCertificates(n)
 			s.runFor(5 * time.Second)
 			copied := n.cloneCopy()
 			// A read of any segment fails.
-			copied.State, copied.Segments = recordCounter{copied.State, &count}, n.storage.openSegments(&segmentStore{node: n})
+			copied.State, copied.Segments = recordCounter{copied.State, &count, &scanCount}, n.storage.openSegments(&segmentStore{node: n})
 			entryCount := must(certified.Verify(s.findNewestChain(), copied, t.TempDir()+"/"))
-			return count + int(entryCount)
+			return count + int(entryCount), scanCount
 		}
-		initialCount := countReads(1)
-		count := countReads(paymentCount) - initialCount
-		s.require(count < paymentCount, "%d verified payments cost %d reads again", paymentCount, count)
+		initialCount, initialScanCount := countReads(1)
+		count, scanCount := countReads(paymentCount)
+		s.require(count-initialCount < paymentCount, "%d verified payments cost %d reads again", paymentCount, count-initialCount)
+		if scanCount-initialScanCount >= paymentCount {
+			violation = fmt.Errorf("%d verified payments add %d records to the scans", paymentCount, scanCount-initialScanCount)
+		}
 	})
+	knownbug.ExpectFailure(t, violation)
 }
 
 // Each certified state that a fault leaves must give the replica's state, unless the log no longer continues it.
