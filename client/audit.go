@@ -37,10 +37,12 @@ func (c *Client) GetAuditRecords(ctx context.Context, business string, after uin
 // The page is one node's word until three operators attest it with [Client.AttestExcerpt].
 func (c *Client) GetAuditChanges(ctx context.Context, business string, from uint64) (*api.AuditChanges, error) {
 	request := c.newCall(http.MethodGet, businessPath+"/audit/changes", business)
-	request.target += fmt.Sprintf("?from=%d", from)
+	request.target += fmt.Sprintf("?from=%d&limit=%d", from, c.auditPages.getLimit())
 	request.responseSizeLimit = api.MaxAuditPageSize
+	startedAt, changeCount := time.Now(), 0
+	defer func() { c.auditPages.recordPage(changeCount, startedAt) }()
 	return fetch(ctx, c, request, func(page *api.AuditChanges) error {
-		if len(page.Changes) == 0 || from != 0 && page.Changes[len(page.Changes)-1].Sequence > from {
+		if changeCount = len(page.Changes); changeCount == 0 || from != 0 && page.Changes[len(page.Changes)-1].Sequence > from {
 			return fmt.Errorf("the page of changes from event %d is empty or ends after it", from)
 		}
 		return nil

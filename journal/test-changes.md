@@ -306,3 +306,29 @@ A model that wrote none of these changes read their diffs, and broke the product
 | A cut-off offer after a signature gives `OutcomeUnknownError`. | As exact, for an outcome that a fix changed. |
 
 The new simulations, and three whose fixtures fit only some seeds, each wrote the same log in every run of a seed, also under the race detector.
+
+# Independent check of the tests of named sources, certificates and offsets
+
+A model that wrote none of these changes read their diffs. [The drill](recovery-drill.md) has its runs.
+
+| Weaker | Repair |
+| --- | --- |
+| Four expected failures became plain tests by giving their lines `unlisted_payee` or `successors`: `TestLostPaymentToAPayeeOfALostEditUsesNoUnlistedCap`, `TestWaitingPaymentUsesNoUnlistedCapAfterARecovery`, `TestLostPaymentAfterARollbackCountsOnlyForItsAgent` and `TestLostPaymentOfAKeyThatWasAddedAgainCountsForNoSuccessor`. By default all four still count too much. | `ledger/knownbugs_offsets_test.go` has each as an expected failure again, with its row. |
+| `TestRepeatedRemovalOfAPayeeUsesTheUnlistedCaps` and `TestAgentLimitsWaitForTheAgentsOfLostPayments` run only in entry version 5, and `TestPayeeThatWasListedBetweenTwoRecoveriesCountsAsListedInTheSecond` sends another list. In version 6 an edit after the unfreeze lets the cap be exceeded. | `ledger.TestEditThatIsRepeatedAfterTheUnfreezeCountsALostPayment` expects that failure, and requires that a corrected line ends it. |
+| `sim.TestVerificationOfALaterBackupSkipsTheVerifiedPayments` no longer counted the scanned keys of the index, which still grow with the history. | It counts them again, as an expected failure. |
+| The two tests of an interrupted restore of a quarantined copy are gone with that code, and no test interrupts the import that replaced it. | None in the suite. The drill killed that `apply` 34 times. |
+
+| Change | Verdict |
+| --- | --- |
+| The other tests of `storage/restore*_test.go` and `hiddencopy_test.go` are gone. | Accepted: the ranking and its lists of replaced copies are gone. `recovery/quarantine_test.go` has the choices that remain, and requires that `inspect` changes no file. The drill used a copy that the sixth release had quarantined. |
+| `recovery/fork_test.go` and the checks of `MayLosePayments` are gone. | Stricter: every plan freezes, which `TestHarmlessForkFreezes` requires, and a fork needs `--source`. |
+| `sim.approvePlans` names a source if `Approve` asks for one. | Accepted. It follows the manual's rule, so the simulations test that rule instead of the product's choice. |
+| `e2e.TestRecoveryReplaysTheArchivesOfADamagedSurvivor` runs a whole recovery. | Stricter: `liftFreezes` has the earlier check of the payments. |
+| `TestMissingSegmentOfACopyNamesOnlyThatCopy` is gone. | Accepted: the node's own `history_url` now supplies a copy's segments, so the message may name it. |
+| `sim.TestApplyKeepsAReplacedReplicaForALaterRecovery` counts no obsolete replica. | As strict: `inspect` lists every quarantined copy. |
+| The expected failures of a relabeled copy, the cached shares, another shard's history, the undone move, the two waivers, the lines of version 4, the discarded seal, the payee between two recoveries and the EIP-1559 sender are plain tests. | As strict or stricter, with the same histories and default lines. |
+| `TestLineOfOneSealLeavesTheOthersCounted` expects 325 instead of 420. | Accepted: an admin's line now replaces the reported seal with its ID, as the manual says. The other seals still count. |
+| `TestWalletJoinsBoundedGroupsBeforeTheUnfreeze` and the two checks for "waives no payment" are gone. | Accepted: those limits are gone. `TestLineMustNameItsGroupsAmongMany` and `TestLaterListWaivesThePaymentsThatItOmits` test what replaced them. |
+| The fixture's `unfreezeBusiness` sends the list that an edit requires. | Accepted: `TestEditAfterAListNeedsAnotherList` bypasses it. |
+| The tests of the queue of doubtful requests run in version 5, and the random tests add seeds for it. | As strict: only replay uses that queue. |
+| `TestListWithAMissingWalletIsRejected` also posts its list, and the ambiguous line is tested in both versions. | Stricter. |

@@ -17,7 +17,7 @@ import (
 const (
 	// An excerpt of changes has one change, or stays within these bounds. Each change can cost a node a read of its bucket.
 	maxExcerptChangeCount, maxExcerptChangeSize = 32, 2 << 20
-	maxConcurrentAttestations                   = 8
+	maxConcurrentAttestations                   = 32
 )
 
 // storedChanges holds all changes of a business, oldest first.
