@@ -37,9 +37,7 @@ func FetchChanges(ctx context.Context, c *client.Client, business string) ([]api
 	if err != nil {
 		return nil, err
 	}
-	//guard:effect I4 cli.TestForgedHistoryLowersNoOffset
-	err = stored.attest(ctx, c, business, recovery)
-	if err != nil {
+	if err := stored.attest(ctx, c, business, recovery); err != nil {
 		return nil, err
 	}
 	return stored.decode(business)

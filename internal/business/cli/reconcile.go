@@ -129,7 +129,6 @@ func (s *session) loadReconciledBusiness(budget *api.Budget, trustsOneNode bool)
 	if err != nil {
 		return nil, fmt.Errorf("could not verify the business's history, so repeat the command, with --trust-one-node only if old segments are lost: %w", err)
 	}
-	//guard:effect I4 TestForgedHistoryLowersNoOffset
 	source.UseChanges(changes)
 	return reconcile.Load(source)
 }

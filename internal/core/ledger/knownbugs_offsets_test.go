@@ -16,7 +16,9 @@ func TestEditThatIsRepeatedAfterTheUnfreezeCountsALostPayment(t *testing.T) {
 		expected     string
 	}{
 		"payee": {
-			func(f *fixture) { f.editScopedCaps(func(p *api.WalletPolicy) { p.Payees = []api.Address{newPayee(1)} }) },
+			func(f *fixture) {
+				f.editScopedCaps(func(p *api.WalletPolicy) { p.Payees = []api.Address{newPayee(1)} })
+			},
 			func(line *api.LostPayment) { line.IsUnlistedPayee = new(true) }, "unlisted_cap_exceeded",
 		},
 		"agent limits": {
