@@ -14,6 +14,7 @@ The clients' record supplied the list. After the unfreeze they repeated every re
 | Two backups, with certificates | `inspect`, `apply` and the list repeated, an edit after the list, the platform's confirmation last | 353 | 207 |
 | A quarantined store, in a cluster that the sixth release had created | | 13 | 22 |
 | The shorter of two copies, by `--source` | Nodes started before `inspect`, and `apply` killed at growing delays | 464 | 217 |
+| The same, with certificates and `--known-groups` | The dropped copy had a later certificate. Backups were verified afterwards. | 409 | 0 |
 | An archived log, with and without a certificate | A second loss between the list and the unfreeze | 111, 133 | 98, 104 |
 | A store that the sixth release had quarantined, after a loss under that release | `apply` killed 21 times | 105 | No groups |
 | A quarantined store with a certificate, and `--known-groups` | Another certificate damaged, and `apply` killed 21 times | 90 | 1 |
