@@ -62,7 +62,7 @@ func (r *Releaser) advanceForkCheck() {
 	}
 	for len(r.sentCertificates) > 0 {
 		oldest := r.sentCertificates[0]
-		//guard:reject I10 sim.TestEquivocatingLeaderOpensOneLog
+		//guard:reject I10 TestForkCheckWaitsForTheOtherTwo
 		if r.tickCount < oldest.deadline && r.awaitsAnswer(oldest) {
 			return
 		}
