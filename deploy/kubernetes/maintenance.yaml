@@ -20,6 +20,8 @@ spec:
     - {name: data, persistentVolumeClaim: {claimName: cuvane-data}}
     - {name: anchor, persistentVolumeClaim: {claimName: cuvane-anchor}}
     - {name: keys, persistentVolumeClaim: {claimName: cuvane-keys}}
+    - {name: backup, persistentVolumeClaim: {claimName: cuvane-backup}}
+    - {name: tmp, emptyDir: {medium: Memory}}
   containers:
     - name: shell
       image: cuvane-maintenance
@@ -35,3 +37,5 @@ spec:
         - {name: data, mountPath: /var/lib/cuvane/data}
         - {name: anchor, mountPath: /var/lib/cuvane/anchor}
         - {name: keys, mountPath: /var/lib/cuvane/keys}
+        - {name: backup, mountPath: /mnt/backup}
+        - {name: tmp, mountPath: /tmp}

@@ -28,6 +28,8 @@ spec:
         - {name: data, persistentVolumeClaim: {claimName: cuvane-data}}
         - {name: anchor, persistentVolumeClaim: {claimName: cuvane-anchor}}
         - {name: keys, persistentVolumeClaim: {claimName: cuvane-keys}}
+        - {name: backup, persistentVolumeClaim: {claimName: cuvane-backup}}
+        - {name: tmp, emptyDir: {medium: Memory}}
       containers:
         - name: node
           image: cuvane-node
@@ -47,13 +49,30 @@ spec:
             - {name: data, mountPath: /var/lib/cuvane/data}
             - {name: anchor, mountPath: /var/lib/cuvane/anchor}
             - {name: keys, mountPath: /var/lib/cuvane/keys}
+        # Backups and key epochs need a running node, and the node's image lacks the tar that `kubectl cp` needs.
+        - name: shell
+          image: cuvane-maintenance
+          command: [sh, -c, "trap exit TERM; sleep infinity & wait"]
+          workingDir: /tmp
+          resources:
+            requests: {cpu: "1", memory: 4Gi}
+            limits: {cpu: "1", memory: 4Gi}
+          securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+          volumeMounts:
+            - {name: config, mountPath: /etc/cuvane, readOnly: true}
+            - {name: tls, mountPath: /etc/cuvane-tls, readOnly: true}
+            - {name: data, mountPath: /var/lib/cuvane/data}
+            - {name: anchor, mountPath: /var/lib/cuvane/anchor}
+            - {name: keys, mountPath: /var/lib/cuvane/keys}
+            - {name: backup, mountPath: /mnt/backup}
+            - {name: tmp, mountPath: /tmp}
 ---
-# This keeps `kubectl drain` from restarting the node while another operator restarts its own.
+# This keeps `kubectl drain` from restarting the node while another operator restarts its own. It must also hold for an
+# unready node, whose cause can be an outage of the others: a moved node then could not vote.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: cuvane}
 spec:
   maxUnavailable: 0
-  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app.kubernetes.io/name: cuvane, app.kubernetes.io/component: node}

@@ -24,12 +24,22 @@ spec:
   accessModes: [ReadWriteOncePod]
   resources: {requests: {storage: 1Gi}}
 ---
+# For `cuvane operator backup`. Choose storage that fails independently of cuvane-data.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: cuvane-backup}
+spec:
+  accessModes: [ReadWriteOncePod]
+  resources: {requests: {storage: 1Ti}}
+---
 # Both load balancers must forward TCP unchanged.
+# One stopped shard makes all five nodes unready, and the other shards and `cuvane status` must stay reachable then.
 apiVersion: v1
 kind: Service
 metadata: {name: cuvane-api}
 spec:
   type: LoadBalancer
+  publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: cuvane, app.kubernetes.io/component: node}
   ports: [{name: api, port: 7400}]
 ---
