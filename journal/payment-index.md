@@ -28,7 +28,9 @@ Events do not store their fee. Expanding and checking the transaction needs the 
 | Pages of 5,000 totals instead of 1,000, for 39,395 payees | 2.14, 1.85 s | 1.06, 1.01 s |
 | The search for a time reads the 15 probes of four steps at once | Up to 37 dependent reads for a billion events | About 10, by counting |
 
-With 1.66 million payments, of which about 370,000 were still in the state, and pages of 1,000, a payee's list took 1.2 s, the agents' totals 1.6 s and the payees' 3.9 s. About 1.1 s of each was the first summary of those recent events, on one core. That is the largest remaining cost. Chunks could be summarized in parallel, or kept current at each flush, which would cost the payment path. Above about 25,000 payments a second in one business with thousands of keys, the summaries exceed the default cache, so totals of the current day may keep getting 503. That rate is an estimate.
+With 1.66 million payments, of which about 370,000 were still in the state, and pages of 1,000, a payee's list took 1.2 s, the agents' totals 1.6 s and the payees' 3.9 s. About 1.1 s of each was the first summary of those recent events, on one core. That is the largest remaining cost. Chunks could be summarized in parallel, or kept current at each flush, which would cost the payment path.
+
+Totals first cached a summary for each chunk of 16,384 recent events, as searches do. With 40,000 payees each had about 13,000 terms. At 25,000 payments a second on 32 cores they exceeded the cache, so each retry evicted what the next one needed, and totals by payee got 503 for all 15 s of two attempts. Larger chunks would have scanned each event once for every size. Totals now extend one running total for each business and dimension, which takes about 100 bytes for each distinct term. It starts at a segment's end and keeps its events after their eviction, so the tables are read only up to that segment. It starts again once three quarters of it are evicted.
 
 ## Cost for a payment
 

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// These take the place of a page's index in the partID of a header, of a stored table, and of a summary of events.
-	headerIndex, tableIndex, summaryIndex = -1, -2, -3
+	// These take the place of a page's index in the partID of a header, of a stored table, of a summary of events, and of a running total.
+	headerIndex, tableIndex, summaryIndex, runningTotalIndex = -1, -2, -3, -4
 	// minCachedCount lets a header and its page stay in memory together, whatever their sizes.
 	minCachedCount = 2
 )
@@ -34,6 +34,8 @@ type part struct {
 	table       *paymentindex.Table
 	entries     paymentindex.Entries
 	entriesSize int
+	// summed is set in the part of a running total.
+	summed eventRange
 }
 
 func (p *part) getMemorySize() int {

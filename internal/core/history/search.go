@@ -11,15 +11,13 @@ import (
 	"github.com/cuvane/cuvane/internal/core/ledger/state"
 )
 
-// This file implements paymentindex.Searcher.
+// This file and totals.go implement paymentindex.Searcher.
 
 const (
 	// The events that are still in the state are summarized in aligned chunks of these sizes, which the cache keeps.
 	largeChunkSize, smallChunkSize = 16 << 10, 1 << 10
 	// firstSearchBatchSize is small, because the newest segments usually fill a page.
 	firstSearchBatchSize = 16
-	// totalsTimeout exceeds hedgeDelay, because totals read more, and have no cheap alternative to a table.
-	totalsTimeout = time.Second
 )
 
 var _ paymentindex.Searcher = (*snapshot)(nil)
@@ -110,20 +108,26 @@ func (x *businessIndex) findEvents(n indexNode) (first, last uint64) {
 	return x.countEventsThrough(n.getFirstSegment()-1) + 1, x.countEventsThrough(n.getLastSegment())
 }
 
-// listNodes is listCoveringNodes for the segments of the evicted events from first to last.
-func (x *businessIndex) listNodes(first, last uint64) []indexNode {
+// listNodes is listCoveringNodes for the segments of the evicted events from first to last. The nodes hold no event after
+// maxSequence, which must be the business's last in a segment.
+func (x *businessIndex) listNodes(first, last, maxSequence uint64) []indexNode {
 	firstExtent, lastExtent := x.findExtent(first), x.findExtent(last)
-	var newest keyValue
-	if x.err == nil {
-		newest, x.err = findFirstRecord(x.stored, makeSegmentKey(KindEvents, 0), makeSegmentKey(KindEvents+1, 0), true)
+	var segmentCount uint64
+	if maxSequence < x.evictedCount {
+		segmentCount = x.findExtent(maxSequence+1).segmentNumber - 1
+	} else if x.err == nil {
+		var newest keyValue
+		if newest, x.err = findFirstRecord(x.stored, makeSegmentKey(KindEvents, 0), makeSegmentKey(KindEvents+1, 0), true); newest.key != nil {
+			segmentCount = state.ReadSerial(newest.key)
+		}
 	}
-	if x.err == nil && (newest.key == nil || firstExtent.segmentNumber == 0) {
+	if x.err == nil && (segmentCount == 0 || firstExtent.segmentNumber == 0) {
 		x.err = newCatalogError(firstExtent.lastKey)
 	}
 	if x.err != nil {
 		return nil
 	}
-	return listCoveringNodes(firstExtent.segmentNumber, lastExtent.segmentNumber, state.ReadSerial(newest.key))
+	return listCoveringNodes(firstExtent.segmentNumber, lastExtent.segmentNumber, segmentCount)
 }
 
 // findChunkStart returns the first sequence of the chunk that ends with last, which must not be evicted.
@@ -211,41 +215,6 @@ func (l *loader) selectFromTable(name string, ranges []paymentindex.Range) (sele
 	return selected, nil
 }
 
-// SelectEntries implements paymentindex.Searcher.
-func (s *snapshot) SelectEntries(selected paymentindex.Range, first, last uint64, isLate func() bool) (tables []paymentindex.Entries, err error) {
-	x := s.openBusinessIndex(selected.Lower.GetBusiness())
-	addSummary := func(first, last uint64) {
-		if x.scanCount > 0 && isLate() {
-			x.err = paymentindex.ErrNotIndexed
-		}
-		tables = append(tables, x.summarizeEvents(selected.Lower.GetDimension(), first, last).Select(selected))
-	}
-	for ; x.err == nil && last >= first && last > x.evictedCount; last = x.findChunkStart(last) - 1 {
-		addSummary(x.findChunkStart(last), last)
-	}
-	var pending []indexNode
-	if last >= first {
-		pending = x.listNodes(first, last)
-	}
-	for len(pending) > 0 && x.err == nil {
-		count := min(len(pending), maxParallelReads)
-		var children []indexNode
-		for i, stored := range x.readNodes(pending[:count], []paymentindex.Range{selected}, totalsTimeout) {
-			if stored != nil {
-				tables = append(tables, stored[0])
-			} else if nodeFirst, nodeLast := x.findEvents(pending[i]); max(nodeFirst, first) > min(nodeLast, last) {
-				continue
-			} else if pending[i].level == 0 {
-				addSummary(nodeFirst, nodeLast)
-			} else {
-				children = append(children, pending[i].listChildren()...)
-			}
-		}
-		pending = append(children, pending[count:]...)
-	}
-	return tables, x.err
-}
-
 // A search descends the trees from their newest nodes, and reads many tables at once.
 type search struct {
 	*businessIndex
@@ -280,7 +249,7 @@ func (s *search) findMatches() (sequences []uint64, remaining uint64, err error)
 		sequences, s.remaining = s.scanEvents(first, last), first-1
 		slices.Reverse(sequences)
 	} else if last > 0 && s.batchSize == 0 {
-		for _, n := range s.listNodes(1, last) {
+		for _, n := range s.listNodes(1, last, s.evictedCount) {
 			s.frontier = append(s.frontier, frontierNode{indexNode: n})
 		}
 		s.batchSize = firstSearchBatchSize

@@ -3,6 +3,8 @@ package paymentindex
 import (
 	"iter"
 	"math"
+	"slices"
+	"strings"
 )
 
 // MergeEntries yields each term of tables in ascending order, with its entries. The slice is valid until the next one.
@@ -22,6 +24,21 @@ func MergeEntries(tables []Entries) iter.Seq2[Term, []Entry] {
 			}
 		}
 	}
+}
+
+// SumTables returns one table with the totals of tables, and no postings. It shares no memory with them.
+func SumTables(tables []Entries) (sum Entries) {
+	var days []DayTotals
+	var value []byte
+	for term, entries := range MergeEntries(tables) {
+		days = days[:0]
+		for _, entry := range entries {
+			days = entry.AddDays(days, 0, math.MaxUint64)
+		}
+		value = appendValue(value[:0], nil, days)
+		sum = append(sum, Entry{Term(strings.Clone(string(term))), slices.Clone(value)})
+	}
+	return sum
 }
 
 // findLeastTerm appends to indexes, which must be empty, those of the tables that start with the least term.
