@@ -32,6 +32,7 @@
 //     a day, and all limits but a daily cap and a rate.
 //   - The names of signers. An objection is of an honest signer, or of a dishonest operator that is none.
 //   - The leader's messages and memory. Rule 9 is a condition on the votes that exist, and a Seal either has the valid sum or not.
+//     A wrong sum of late shares needs a dishonest signer, whose scenarios let a dishonest leader seal any sum.
 //   - Keys. A key epoch is the replacement of one voter, and a move never has two running replicas.
 //   - Concurrent queries, and the messages of the fork checks for seals. Either all honest operators have timely links, or none.
 //   - The dropped side of a fork in a recovery, false reports, and survivors that lack the request.

@@ -37,7 +37,7 @@ func (p *protocol) isHonestProposal(s *state, l *ledger, c command) bool {
 	case commandForgedRequest:
 		return false
 	case commandSealValidSum:
-		// Before the completion, the report may be that of a replica which has since lost its vote.
+		// Before the completion this needs no vote, so it covers a lost one, and the sum of shares that arrive after the Close.
 		return !s.isCompleting || p.knowsValidSum(s)
 	case commandSealWrongSum:
 		return p.maySealWrongSum(s)

@@ -194,18 +194,41 @@ func (s *scenario) reconnectLeaderLast() {
 	s.network.heal()
 }
 
+// damageLaggingReplica leaves the last node cut off, behind all logs, and with a damaged state that its own log cannot restore.
+func (s *scenario) damageLaggingReplica(prefix []byte) (signed *payment, id replica.ID) {
+	lagging, signed := s.nodes[4], s.newValidPayment()
+	s.pay(signed, api.StatusSigned)
+	s.rebuildFromCheckpoint(lagging)
+	id = lagging.getStatus(0).ID
+	s.archivePastNode(lagging)
+	s.archiveAllLogs()
+	lagging.damageState(prefix)
+	return signed, id
+}
+
 func TestDamagedReplicaBehindTheLeadersLogIsRebuilt(t *testing.T) {
 	runWithEachDamage(t, func(s *scenario, prefix []byte) {
-		lagging := s.nodes[4]
-		s.pay(s.newValidPayment(), api.StatusSigned)
-		s.rebuildFromCheckpoint(lagging)
-		id := lagging.getStatus(0).ID
-		s.archivePastNode(lagging)
-		s.archiveAllLogs()
-		lagging.damageState(prefix)
+		_, id := s.damageLaggingReplica(prefix)
 		s.reconnectLeaderLast()
 		s.waitUntil(time.Minute, "all replicas have converged", s.hasConverged)
-		s.require(s.coverage["replica quarantined"] == 1 && lagging.getStatus(0).ID == id, "expected one replica to be quarantined, and to keep its ID")
+		s.require(s.coverage["replica quarantined"] == 1 && s.nodes[4].getStatus(0).ID == id, "expected one replica to be quarantined, and to keep its ID")
+		s.monitor.checkStates()
+	})
+}
+
+// The order of the first messages decides between a rebuild and a download of archives. Either must repair the replica.
+func TestDamagedReplicaThatRegainsAllLinksAtOnceIsRepaired(t *testing.T) {
+	runWithEachDamage(t, func(s *scenario, prefix []byte) {
+		signed, id := s.damageLaggingReplica(prefix)
+		s.network.heal()
+		s.waitUntil(time.Minute, "all replicas have converged", s.hasConverged)
+		s.waitUntilRepaired()
+		s.require(s.coverage["replica quarantined"] <= 1 && s.nodes[4].getStatus(0).ID == id, "expected at most one replica to be quarantined, and to keep its ID")
+		s.nodes[0].kill()
+		s.nodes[1].kill()
+		s.requireSameSignature(signed)
+		s.pay(s.newValidPayment(), api.StatusSigned)
+		s.healAll()
 		s.monitor.checkStates()
 	})
 }
