@@ -47,3 +47,20 @@ The 2 s exclude the time without a quorum, which was 1.4 to 3.7 s. With it, the 
 - **At the link's limit the rate is 80 to 97% of it,** and at 500 Mbit/s it is up to 13% lower than before. A payment then takes 15 to 25% more CPU time, so correlations are probably wasted. Orders of nonces are not the cause: without them, one run at 250 Mbit/s signed 558 a second of 600, against 568. On 32 cores the median 429 took 0.5 s there, and otherwise under 10 ms.
 - **A few calls still wait up to 2.2 s** beyond the outage. In the one traced run, leaders moved to the restarted node 1.6 s after the election, and its queue began anew.
 - **`base-outages.json` still times out on eight cores through the SDK:** 9,566 of 180,098 calls in one run with AVX-512. It has 23 s of outage in 60, and the SDK repeats each 429, so the remaining time would need 4,900 a second. The cores signed 2,440. With HTTP/1.1 clients that accept a 429, none was unanswered, and 2,703 waited over 2 s before the waits were planned for 1.1 s.
+
+## A pool that ends under load
+
+On five machines at 25,000 payments a second, a pool ended while about 6,000 payments were in the log, and those waited up to 8.6 s for OT. The limit began only at exhaustion, and its probe took the quick completions from the rest of the pool for spare capacity.
+
+While the supply is stalled, a *ceiling* now bounds a leader's running payments by its share of what the best three voters' pools still hold, or by OT's window if that is larger. No probe passes it. The table has the longest wait in a simulation with 2,500 payments a second and links that allow OT about 100.
+
+| Design | Longest wait, s |
+| --- | --- |
+| No ceiling | 5.6, 8.8 and 15.2 with one operator down, two down and two paused |
+| A ceiling from the leader's own pools, until they are empty* | 15.3 with two down: 1,200 calls started before the view showed the exhaustion. |
+| The same until the view shows it* | 1.5 with two down, but 9.4 with one, where the other three can sign without the leader |
+| Statuses report each pool's size* | 1.3 to 3.0: the probe rose on the pool's last completions. |
+| The probe also pauses for a second, and waits are planned for 1.1 s* | 1.4 to 2.1 |
+| The same, over links that were slow from the start | 1.1 to 1.5, in four seeds of the three faults |
+
+\* The links became slow after OT had measured a rate four times as high. That case remains a known issue.

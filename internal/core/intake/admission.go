@@ -54,7 +54,7 @@ func (c *class) estimateCapacity() float64 {
 // getMaxWait returns the wait after which a call would probably not finish in time.
 func (c *class) getMaxWait() time.Duration {
 	timeout := answerTimeout
-	if c.limit.estimate != math.MaxInt {
+	if c.limit.estimate != math.MaxInt || c.limit.pauseTicks > 0 {
 		timeout = limitedAnswerTimeout
 	}
 	return max(timeout-c.window.latency, 2*standingDelay)

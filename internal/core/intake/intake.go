@@ -10,7 +10,6 @@ package intake
 
 import (
 	"errors"
-	"math"
 	"sync"
 	"time"
 
@@ -88,6 +87,8 @@ type Config struct {
 	HasRole func(cluster.Shard, *logformat.Request) bool
 	// GetPaymentLimit estimates an upper bound for a chain's window, or returns math.MaxInt.
 	GetPaymentLimit func(api.Chain) int
+	// GetPaymentCeiling, if set, returns a bound for a chain's window that no probe may pass, or math.MaxInt.
+	GetPaymentCeiling func(api.Chain) int
 	// ScheduleBlock asks for one call of Intake.CutBlock, at the next multiple of interval or at once if that is zero.
 	ScheduleBlock func(interval time.Duration)
 	// SubmitBlock takes one shard's part of a block.
@@ -128,9 +129,9 @@ func New(config Config) *Intake {
 		config: config, copyCounts: make(map[uint64]int), waitingCounts: make(map[uint64]int),
 		roles: RoleCache{Seed: config.Seed}, Verifications: work.NewTaskQueue(maxBlockSize/batchSize, config.Notify),
 		classes: [...]class{
-			{window: newWindow(controlWindow), limit: paymentLimit{estimate: math.MaxInt}},
-			{chain: api.ChainSolana, window: newWindow(128), limit: paymentLimit{estimate: math.MaxInt}},
-			{chain: api.ChainBase, window: newWindow(80), limit: paymentLimit{estimate: math.MaxInt}},
+			{window: newWindow(controlWindow), limit: newPaymentLimit()},
+			{chain: api.ChainSolana, window: newWindow(128), limit: newPaymentLimit()},
+			{chain: api.ChainBase, window: newWindow(80), limit: newPaymentLimit()},
 		},
 	}
 	in.RoleLookups = work.NewQueue(maxRoleLookupCount, config.Notify, in.lookUpRoles)
@@ -246,6 +247,9 @@ func (in *Intake) Tick(delays Delays) {
 			estimate := in.config.GetPaymentLimit(c.chain)
 			c.updateMinLatency(estimate, now)
 			c.limit.update(estimate, delays, &c.window, waitingCount > 0)
+			if in.config.GetPaymentCeiling != nil {
+				c.limit.setCeiling(in.config.GetPaymentCeiling(c.chain), &c.window)
+			}
 			c.window.resize(delays.Queue)
 			hasBacklog = hasBacklog || waitingCount > 0
 		}

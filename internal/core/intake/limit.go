@@ -3,6 +3,8 @@ package intake
 import (
 	"math"
 	"time"
+
+	"github.com/cuvane/cuvane/internal/core/replica"
 )
 
 const (
@@ -12,19 +14,33 @@ const (
 	probeRoundTripCount, probeWriteCount, probeUnmaskRatio = 5, 4, 2
 	// probeDecay is the part of paymentLimit.probedSize that outlasts a tick without an estimate.
 	probeDecay = 0.95
+	// probePauseTicks lets the payments that a pool has served complete after its ceiling has ended.
+	probePauseTicks = int(maxLatency / replica.TickInterval)
 )
 
 // paymentLimit bounds a chain's window while Config.GetPaymentLimit has an estimate. That comes from the rate which OT has
 // delivered, and so from the demand that the limit itself has admitted. A low one would never rise, so the limit also probes.
 type paymentLimit struct {
-	estimate int
+	estimate, ceiling int
 	// probedSize is the number of running payments that recent completions have justified.
 	probedSize float64
+	// pauseTicks is the time until probedSize may rise again.
+	pauseTicks int
 	// idleRoundTrip follows Delays.RoundTrip, except for a rise that the load explains.
 	idleRoundTrip time.Duration
 }
 
-func (l *paymentLimit) getSize() int { return max(l.estimate, int(l.probedSize)) }
+func newPaymentLimit() paymentLimit { return paymentLimit{estimate: math.MaxInt, ceiling: math.MaxInt} }
+
+func (l *paymentLimit) getSize() int { return min(max(l.estimate, int(l.probedSize)), l.ceiling) }
+
+// setCeiling follows update, and precedes window.endTick. Payments that the rest of a pool serves complete quickly, but say nothing about the rate of OT.
+func (l *paymentLimit) setCeiling(ceiling int, w *window) {
+	l.ceiling, l.probedSize, l.pauseTicks = ceiling, min(l.probedSize, float64(ceiling)), max(l.pauseTicks-1, 0)
+	if ceiling < int(w.size) && w.completionCount > 0 {
+		l.pauseTicks = probePauseTicks
+	}
+}
 
 // update must precede window.endTick, which forgets the tick's completions.
 func (l *paymentLimit) update(estimate int, delays Delays, w *window, hasBacklog bool) {
@@ -42,7 +58,7 @@ func (l *paymentLimit) update(estimate int, delays Delays, w *window, hasBacklog
 	change := float64(w.completionCount) * (min(target.Seconds()/latency.Seconds(), 2) - 1)
 	if change < 0 {
 		l.probedSize = max(0, l.probedSize+change)
-	} else if hasBacklog {
+	} else if hasBacklog && l.pauseTicks == 0 {
 		l.probedSize = min(max(l.probedSize, float64(estimate))+change, w.size)
 	}
 }

@@ -3,6 +3,8 @@ package intake
 import (
 	"testing"
 	"time"
+
+	"github.com/cuvane/cuvane/api"
 )
 
 func TestLowPaymentLimitRisesWhileTheNodeHasCapacity(t *testing.T) {
@@ -60,5 +62,17 @@ func TestBurstLeavesTimeToSpareWhileOTLimitsTheRate(t *testing.T) {
 	burst := m.send(3000, 100*time.Millisecond, m.drawBasePayment)
 	if m.runFor(3 * time.Second); len(burst.latencies) < 800 || burst.timeoutCount > 0 || burst.getPercentile(100) > 1400*time.Millisecond {
 		t.Errorf("the burst has %v, expected at least 800 completed, all within 1.4 s", burst)
+	}
+}
+
+// Payments from the rest of a pool complete as quickly as those that make the limit rise.
+func TestProbeDoesNotPassTheCeiling(t *testing.T) {
+	const ceiling = 40
+	m := newModel(2600, 80*time.Millisecond)
+	m.baseLimit, m.config.GetPaymentCeiling = 14, func(api.Chain) int { return ceiling }
+	m.send(2*600, 2*time.Second, m.drawBasePayment)
+	m.runFor(2 * time.Second)
+	if limit := &m.classes[2].limit; limit.getSize() > ceiling || limit.probedSize > ceiling {
+		t.Errorf("the limit is %+v, expected at most the ceiling", *limit)
 	}
 }

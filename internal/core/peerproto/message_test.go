@@ -22,7 +22,7 @@ func listSampleMessages() []Message {
 	round, sum := logformat.RoundID{Index: 300, Hash: [32]byte{1}}, logformat.Sum{R: data, Masked: group.Scalar{2}}
 	return []Message{
 		&NodeStatus{
-			WallTime: -1, SteadyTime: 7, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Latency: 6, QueueDelay: 14, WriteDelay: 10, BusyPercent: 11, Capacity: 5, Delay: 12, LoadDelay: 13, SlowLinks: []cluster.NodeID{cluster.NewNodeID(2, 1)}, IsStopping: true, Banned: 0b1010, BanEpoch: 8, LowCorrelationPools: []LowCorrelationPool{{Node: 0x302, Level: 9}},
+			WallTime: -1, SteadyTime: 7, SentAt: 2, Echo: 3, QuorumRoundTrip: 4, Latency: 6, QueueDelay: 14, WriteDelay: 10, BusyPercent: 11, Capacity: 5, Delay: 12, LoadDelay: 13, SlowLinks: []cluster.NodeID{cluster.NewNodeID(2, 1)}, IsStopping: true, Banned: 0b1010, BanEpoch: 8, LowCorrelationPools: []LowCorrelationPool{{Node: 0x302, Level: 9, CountBits: 9}},
 			Responsive: []cluster.NodeID{0x101, 0x502}, LostShards: []cluster.Shard{2, 4}, FirstKeyEpoch: 3, ReadySuccessors: []api.Hash{{1}, {2}},
 			Shards: []ShardStatus{{Shard: 1, Term: 2, Leader: 0x301, IsCaughtUp: true, IsDamaged: true, IsIdle: true, IsMissingHistory: true, AbsentSegments: 1 << 63, Load: 4, Applied: 5, BaseIndex: 3, WalletCount: 6, VoterNumbers: [5]uint8{1, 2, 3, 4, 5}}},
 		},
@@ -141,7 +141,7 @@ func TestVoteReportIsBounded(t *testing.T) {
 
 // Nodes whose encodings differ under one version connect, and then drop each other's messages.
 func TestPeerVersionPinsTheEncodings(t *testing.T) {
-	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "c8d5f686de3b90d7"}
+	pinnedDigests := map[int]string{2: "2bfdd9d1956ded7b", 3: "2bfdd9d1956ded7b", 4: "081a0a2691d7ef97", 5: "617816e36d8f7937", 6: "617816e36d8f7937", 7: "c1fff84d852c6f04", 8: "1096a823f8ab7f3d", 9: "6387cb1bdffdb060", 10: "2bfe8d060f7c1294", 11: "2273058b25229669", 12: "4a23fa2a6d35fab4"}
 	var encoded []byte
 	for _, message := range listSampleMessages() {
 		encoded = AppendMessage(encoded, 1, message)

@@ -91,6 +91,8 @@ type LowCorrelationPool struct {
 	Node cluster.NodeID
 	// Level is zero for an exhausted correlation pool, and rises by one with each doubling of its cover.
 	Level uint8
+	// CountBits is the bit length of the number of correlations. The cover follows a new peak of demand only within seconds.
+	CountBits uint8
 }
 
 // ShardStatus describes one replica that the sender holds.
@@ -134,7 +136,7 @@ func (m *NodeStatus) appendTo(data []byte) []byte {
 	data = appendNodes(appendNodes(data, m.Responsive), m.SlowLinks)
 	data = binary.AppendUvarint(data, uint64(len(m.LowCorrelationPools)))
 	for _, correlationPool := range m.LowCorrelationPools {
-		data = append(binary.AppendUvarint(data, uint64(correlationPool.Node)), correlationPool.Level)
+		data = append(binary.AppendUvarint(data, uint64(correlationPool.Node)), correlationPool.Level, correlationPool.CountBits)
 	}
 	data = append(codec.AppendBool(codec.AppendBool(data, m.IsStopping), m.IsDraining), byte(m.Banned))
 	data = binary.AppendUvarint(data, uint64(m.BanEpoch)+1)
@@ -175,7 +177,7 @@ func (m *NodeStatus) readFrom(decoder *codec.Decoder) {
 	m.Responsive, m.SlowLinks = readNodes(decoder), readNodes(decoder)
 	m.LowCorrelationPools = make([]LowCorrelationPool, readNodeCount(decoder))
 	for i := range m.LowCorrelationPools {
-		m.LowCorrelationPools[i] = LowCorrelationPool{Node: readUint16[cluster.NodeID](decoder), Level: decoder.ReadUint8()}
+		m.LowCorrelationPools[i] = LowCorrelationPool{Node: readUint16[cluster.NodeID](decoder), Level: decoder.ReadUint8(), CountBits: decoder.ReadUint8()}
 	}
 	m.IsStopping, m.IsDraining = decoder.ReadBool(), decoder.ReadBool()
 	m.Banned = cluster.OperatorSet(decoder.ReadUint8())

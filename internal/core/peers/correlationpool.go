@@ -99,3 +99,56 @@ func (v *View) getPoolLevel(nodes []cluster.NodeID) uint8 {
 	}
 	return level
 }
+
+// maxCountBits bounds a peer's peerproto.LowCorrelationPool.CountBits.
+const maxCountBits = 31
+
+// CountPooledPayments returns the number of payments that the best three voters can sign from their correlation pools, in the
+// worst shard that self leads. It is math.MaxInt if none of their pools is low. ownCounts holds the pools of self.
+func (v *View) CountPooledPayments(self cluster.NodeID, ownCounts map[cluster.NodeID]int) int {
+	count, isVisited := math.MaxInt, make(map[[cluster.OperatorCount]cluster.NodeID]bool)
+	for i := range v.shards {
+		shard := &v.shards[i]
+		if shard.Leader != self || !shard.HasVoters || isVisited[shard.Voters] {
+			continue
+		}
+		isVisited[shard.Voters] = true
+		bestCount := -1
+		for signers := range cluster.AllOperators + 1 {
+			if signers.Len() == cluster.Threshold && signers&^shard.Signers.Available == 0 {
+				var nodes []cluster.NodeID
+				for operator := range signers.All() {
+					nodes = append(nodes, shard.Voters[operator-1])
+				}
+				bestCount = max(bestCount, v.findSmallestPool(nodes, self, ownCounts))
+			}
+		}
+		if bestCount >= 0 {
+			count = min(count, bestCount)
+		}
+	}
+	return count
+}
+
+// findSmallestPool returns the least number of correlations that one of nodes has for another, or -1 if one is unresponsive.
+// It rounds the peers' numbers down, because their statuses are older than ownCounts.
+func (v *View) findSmallestPool(nodes []cluster.NodeID, self cluster.NodeID, ownCounts map[cluster.NodeID]int) int {
+	count := math.MaxInt
+	for _, node := range nodes {
+		peer := v.GetPeer(node)
+		if peer == nil || !peer.IsResponsive {
+			return -1
+		} else if node == self {
+			continue
+		}
+		if ownCount, isConnected := ownCounts[node]; isConnected && slices.Contains(nodes, self) {
+			count = min(count, ownCount)
+		}
+		for _, correlationPool := range peer.Status.LowCorrelationPools {
+			if slices.Contains(nodes, correlationPool.Node) {
+				count = min(count, 1<<min(correlationPool.CountBits, maxCountBits)/2)
+			}
+		}
+	}
+	return count
+}

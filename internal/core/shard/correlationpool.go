@@ -34,12 +34,47 @@ func (s *Set) GetPaymentLimit(chain api.Chain) int {
 	if !scheme.GetByChain(chain).UsesCorrelationPool() || !view.IsCorrelationPoolExhausted || correlationPool == nil {
 		return math.MaxInt
 	}
-	var roundTrip time.Duration
+	return s.computeOTWindow(view, correlationPool.Peers)
+}
+
+// GetPaymentCeiling returns the number of a chain's unfinished payments that OT and the rest of a stalled correlation pool can
+// serve in time, or math.MaxInt. It falls with that pool, because a payment in the log cannot be shed once the pool is empty.
+func (s *Set) GetPaymentCeiling(chain api.Chain) int {
+	view, correlationPool := s.Peers.GetView(), s.GetCorrelationPoolStatus()
+	if !scheme.GetByChain(chain).UsesCorrelationPool() || correlationPool == nil || !correlationPool.IsStalled && !lacksOperator(view) {
+		return math.MaxInt
+	}
+	ownCounts := make(map[cluster.NodeID]int, len(correlationPool.Peers))
 	for _, peer := range correlationPool.Peers {
+		ownCounts[peer.Node] = peer.PooledCount
+	}
+	// The view shows an empty pool up to a status interval late. From then on, GetPaymentLimit applies.
+	pooledCount := view.CountPooledPayments(s.config.Self, ownCounts)
+	if pooledCount == math.MaxInt || pooledCount == 0 && view.IsCorrelationPoolExhausted {
+		return math.MaxInt
+	}
+	return max(s.computeOTWindow(view, correlationPool.Peers), int(float64(pooledCount)*s.computeLoadShare(view)))
+}
+
+// lacksOperator shows a paused operator before the pool's supply is late.
+func lacksOperator(view *peers.View) bool {
+	var responsive cluster.OperatorSet
+	for i := range view.Peers {
+		if peer := &view.Peers[i]; peer.IsResponsive {
+			responsive = responsive.With(peer.ID.Operator())
+		}
+	}
+	return responsive != cluster.AllOperators
+}
+
+// computeOTWindow returns the number of this node's payments that keeps OT busy.
+func (s *Set) computeOTWindow(view *peers.View, pools []dkls.PeerPool) int {
+	var roundTrip time.Duration
+	for _, peer := range pools {
 		roundTrip = max(roundTrip, peer.MinRoundTrip)
 	}
 	latency := min(otRoundTripCount*roundTrip+otQueueingDelay, maxOTLatency)
-	return minOTWindow + int(estimateOTRate(view, s.config.Self, correlationPool.Peers)*latency.Seconds()*s.computeLoadShare(view))
+	return minOTWindow + int(estimateOTRate(view, s.config.Self, pools)*latency.Seconds()*s.computeLoadShare(view))
 }
 
 // estimateOTRate returns the payments a second for which this node gets correlations with the best two other operators.
@@ -82,10 +117,12 @@ func (s *Set) computeLoadShare(view *peers.View) float64 {
 func (s *Set) listLowCorrelationPools() (scarce []peerproto.LowCorrelationPool) {
 	if correlationPool := s.GetCorrelationPoolStatus(); correlationPool != nil {
 		for _, peer := range correlationPool.Peers {
-			if peer.IsExhausted {
-				scarce = append(scarce, peerproto.LowCorrelationPool{Node: peer.Node})
-			} else if peer.IsStalled {
-				scarce = append(scarce, peerproto.LowCorrelationPool{Node: peer.Node, Level: uint8(1 + bits.Len(uint(peer.Cover.Seconds())))})
+			report := peerproto.LowCorrelationPool{Node: peer.Node, CountBits: uint8(bits.Len(uint(peer.PooledCount)))}
+			if !peer.IsExhausted {
+				report.Level = uint8(1 + bits.Len(uint(peer.Cover.Seconds())))
+			}
+			if peer.IsExhausted || peer.IsStalled {
+				scarce = append(scarce, report)
 			}
 		}
 	}

@@ -16,7 +16,8 @@ func (s *Set) newIntake() *intake.Intake {
 	var seed [8]byte
 	_, _ = io.ReadFull(s.config.Random, seed[:]) // After an error no replica opens either.
 	return intake.New(intake.Config{
-		Seed: binary.BigEndian.Uint64(seed[:]), GetMonotonicTime: s.config.Clock.GetMonotonicTime, GetPaymentLimit: s.GetPaymentLimit,
+		Seed: binary.BigEndian.Uint64(seed[:]), GetMonotonicTime: s.config.Clock.GetMonotonicTime,
+		GetPaymentLimit: s.GetPaymentLimit, GetPaymentCeiling: s.GetPaymentCeiling,
 		ScheduleBlock: s.config.Driver.ScheduleBlock, Notify: s.config.Driver.ScheduleWork,
 		VerifyRequests: func(requests []*logformat.Request) []bool { return logformat.VerifyRequests(s.clusterID, requests) },
 		SubmitBlock:    func(id cluster.Shard, block []*coordinator.SubmittedRequest) { s.shards[id].submitBlock(block) },

@@ -137,6 +137,8 @@ type PeerPool struct {
 	IsStalled bool
 	// IsExhausted says that signing with the peer is limited to the rate of OT.
 	IsExhausted bool
+	// PooledCount is the number of correlations that this node has as Bob, or zero if those are only the reserve of OT.
+	PooledCount int
 	// OTRate is the number of correlations a second that OT has lately delivered while it ran.
 	OTRate float64
 	// MinRoundTrip is the round trip without queueing, or zero if it is unknown.
@@ -153,6 +155,9 @@ func (e *Engine) GetCorrelationPoolStatus() CorrelationPoolStatus {
 		result.Peers = append(result.Peers, PeerPool{Node: p.node, Cover: status.Cover, OTRate: p.pool.rate, MinRoundTrip: p.minRoundTrip})
 		correlationPool := &result.Peers[len(result.Peers)-1]
 		hasOnlyReserve := status.CorrelationCount < p.computeReserve()+batchSize || !e.supplier.HasBatch(p.node) && status.CorrelationCount < maxPoolSize+batchSize
+		if !hasOnlyReserve {
+			correlationPool.PooledCount = status.CorrelationCount
+		}
 		if status.PeakRate == 0 && waitingCount == 0 {
 			correlationPool.IsExhausted = hasOnlyReserve && !e.supplier.HasContributors(p.node) // The first burst must be limited too.
 			continue
