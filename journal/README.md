@@ -44,6 +44,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Four hours of the correlation pool on disk, and the fallback without it](pool-on-disk.md)
 - [The digit VOLE and its security argument](digit-vole.md)
 - [Review of the digit VOLE: the bounds, derived again](digit-vole-review-bounds.md)
+- [Review of the digit VOLE: the composition](digit-vole-review-composition.md)
 - [What limited OT without a pool](ot-fallback.md)
 
 ## Keys

@@ -255,3 +255,35 @@ func FuzzDigitChannel(f *testing.F) {
 		}
 	})
 }
+
+// Otherwise Alice could guess digits without risk, by closing the connection while each check runs.
+func TestFailedDigitCheckBansAfterAReconnection(t *testing.T) {
+	n := newDigitPair(t, 1)
+	engine, p := n.engines[1], n.holdMessages(kindDigitMultiply)[0]
+	p[len(p)-1] ^= 1
+	if err := engine.HandleMessage(getNode(2), p); err != nil {
+		t.Fatal(err)
+	}
+	step := engine.TakeOutput().Jobs[0]
+	step.Run()
+	engine.CompleteJob(step)
+	check := engine.TakeOutput().Jobs[0]
+	engine.Connect(getNode(2))
+	check.Run()
+	engine.CompleteJob(check)
+	if faults := engine.TakeOutput().Faults; len(faults) != 1 || !errors.Is(faults[0], ErrVOLECheck) {
+		t.Errorf("got the faults %v, expected ErrVOLECheck", faults)
+	}
+}
+
+func TestGadgetOfAnEarlierConnectionYieldsNothing(t *testing.T) {
+	n := newDigitPair(t, 1)
+	engine, gadget := n.engines[2], n.holdMessages(kindGadget)[0]
+	engine.Connect(getNode(1))
+	if err := engine.HandleMessage(getNode(1), gadget); err != nil {
+		t.Fatal(err)
+	}
+	if n.hasAliceCorrelation(gadget) {
+		t.Error("Alice has stored the batch")
+	}
+}

@@ -70,6 +70,7 @@ type Node struct {
 	BaseStockCover string `toml:"base_stock_cover,omitempty"`
 	// DigitVOLE makes correlations without a pool from 83 KB a payment instead of 308, with the peers that set it too. It is off by
 	// default because the protocol is this project's own, has had no outside audit, and would leak key shares if it were wrong.
+	// One honest node's setting suffices for that, because a dishonest peer chooses its own.
 	// Turn it on after such an audit, where links limit Base during an outage. journal/digit-vole.md has the argument and the rates.
 	DigitVOLE bool `toml:"digit_vole,omitempty"`
 	// DirectRoundsFrom is the round trip to a quorum from which the node leads with direct rounds, in the form of LogRetention.
