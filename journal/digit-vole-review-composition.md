@@ -53,4 +53,4 @@ Both reviews confirm every bound, and found no fault in the code. The first also
 | Three real nodes at 400 payments a second: files restored in a running node, swapped in another, and restored after a third was killed | 15,734 signed, and no violation or ban. The second node counted 16,384 lost correlations. |
 | Three real nodes at 200 a second, restarted in turn with the setting on everywhere, and then changed at each restart | 5,724 and 6,984 signed, and no violation. The longest wait was 0.85 s. |
 
-The benchmark's checker sees only what clients receive, so the last two rows cannot show a reuse directly.
+The benchmark's checker sees only what clients receive, so the last two rows cannot show a reuse directly. With the setting on at three, two and one of the nodes, their sockets sent 107, 256 and 340 KB a payment, answers and the log included.

@@ -64,3 +64,5 @@ While the supply is stalled, a *ceiling* now bounds a leader's running payments 
 | The same, over links that were slow from the start | 1.1 to 1.5, in four seeds of the three faults |
 
 \* The links became slow after OT had measured a rate four times as high. That case remains a known issue.
+
+On real processes with six cores, 30 ms and 100 Mbit/s, two nodes were paused under 3,000 payments a second. In alternating runs the longest wait was 5.6 s twice before, with 615 and 444 violations of P5, and 1.8 and 1.9 s with none after. `base-fallback.json` at 1,000 a second signed 884 before and 856 after, in one run each, whose outages lasted 2.4 and 2.9 s.
