@@ -24,35 +24,46 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
-// Result holds the figures of a run; docs/contributing/benchmarking.md defines each. A nil figure is unknown.
+// Result holds the figures of a run. A nil figure is unknown.
 type Result struct {
 	Workload string `json:"workload"`
 	traffic.Figures
-	WronglyRefused  int     `json:"wrongly_refused"`
+	// WronglyRefused counts the refusals and errors that nothing in the history justifies.
+	WronglyRefused int `json:"wrongly_refused"`
+	// SignedPerSecond divides by the length of the phases, or by the time until the backlog was answered if that is longer.
 	SignedPerSecond float64 `json:"signed_per_second"`
 
+	// NodeCPUMicrosPerSigned has the user and system time of all nodes during the traffic.
 	NodeCPUMicrosPerSigned *float64 `json:"node_cpu_us_per_signed"`
-	Ed25519VerifyMicros    float64  `json:"ed25519_verify_us"`
-	ArithmeticBackend      string   `json:"arithmetic_backend"`
-	DiskBytesPerSigned     *float64 `json:"disk_bytes_per_signed"`
-	MaxRSSMiB              *float64 `json:"max_rss_mib"`
-	NodeCPUSeconds         *float64 `json:"node_cpu_seconds"`
-	DiskGrowthBytes        *int64   `json:"disk_growth_bytes"`
-	StockMiBPerMinute      *float64 `json:"stock_mib_per_minute,omitempty"`
+	// Ed25519VerifyMicros is one standard-library verification on the generator's machine, during the run.
+	Ed25519VerifyMicros float64 `json:"ed25519_verify_us"`
+	// ArithmeticBackend is that machine's: avx512-ifma, avx2 or portable. GODEBUG=cpu.avx512f=off rules out the first.
+	ArithmeticBackend string `json:"arithmetic_backend"`
+	// DiskBytesPerSigned has the largest growth of one node's data. A short run with under 10,000 wallets reads high,
+	// and --cluster misses the state in memory.
+	DiskBytesPerSigned *float64 `json:"disk_bytes_per_signed"`
+	// MaxRSSMiB is the largest node's peak memory.
+	MaxRSSMiB       *float64 `json:"max_rss_mib"`
+	NodeCPUSeconds  *float64 `json:"node_cpu_seconds"`
+	DiskGrowthBytes *int64   `json:"disk_growth_bytes"`
+	// StockMiBPerMinute is the lowest growth of a correlation pool in the second half. If it is negative, the rate cannot be sustained.
+	StockMiBPerMinute *float64 `json:"stock_mib_per_minute,omitempty"`
 
 	Refusals      map[api.ReasonCode]int `json:"refusals"`
 	ShedLatencyMS traffic.Percentiles    `json:"shed_latency_ms"`
 	Edits         int                    `json:"edits"`
 	EditLatencyMS traffic.Percentiles    `json:"edit_latency_ms"`
 	SetupSeconds  float64                `json:"setup_seconds"`
-	OutageSeconds float64                `json:"outage_seconds"`
-	Generator     GeneratorFigures       `json:"generator"`
-	Conditions    Conditions             `json:"conditions,omitzero"`
+	// OutageSeconds is the time without three ready operators. A node of a local cluster is down from a fault until it is
+	// ready again. With --cluster, it is down whenever /readyz fails.
+	OutageSeconds float64          `json:"outage_seconds"`
+	Generator     GeneratorFigures `json:"generator"`
+	Conditions    Conditions       `json:"conditions,omitzero"`
 
 	monitor.Summary
 	// Chains has the figures of each chain, if the workload has both.
 	Chains map[api.Chain]traffic.Figures `json:"chains,omitempty"`
-	// UnknownOutcomes counts the unanswered arrivals by cause.
+	// UnknownOutcomes counts the unanswered arrivals by cause. One that no outage overlaps violates P5, however soon it ended.
 	UnknownOutcomes map[string]int `json:"unknown_outcomes,omitempty"`
 	Saturation      Saturation     `json:"saturation,omitzero"`
 	Targets         []TargetResult `json:"targets,omitempty"`
@@ -62,7 +73,7 @@ type Result struct {
 	Violations      []string       `json:"violations"`
 }
 
-// GeneratorFigures show whether the load generator was the limit.
+// GeneratorFigures show whether the load generator was the limit, as it is if LagMS is a large part of the latency.
 type GeneratorFigures struct {
 	LagMS               traffic.Percentiles `json:"lag_ms"`
 	CPUMicrosPerOffered *float64            `json:"cpu_us_per_offered"`

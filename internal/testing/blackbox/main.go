@@ -1,7 +1,7 @@
 // Command blackbox records what clients send to a Cuvane cluster and receive from it, and checks
 // the record against the documented promises. It is written from the documentation and imports
 // nothing from this module, so a defect of the product cannot cancel itself out in the check.
-// docs/contributing/blackbox.md lists the rules.
+// journal/blackbox-check.md lists the rules.
 package main
 
 import (

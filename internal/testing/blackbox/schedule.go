@@ -18,11 +18,11 @@ type schedule struct {
 	NodesPerOperator int            `json:"nodes_per_operator"`
 	ShardCount       int            `json:"shards,omitzero"`
 	Background       map[string]int `json:"background,omitempty"` // The rate of each workload that runs beside the recorders.
-	MidnightAt       int            `json:"midnight_at,omitzero"` // The second at which all clocks pass midnight UTC.
+	MidnightAt       int            `json:"midnight_at,omitzero"` // The second at which all clocks pass the end of a UTC month.
 	Steps            []step         `json:"steps"`
 }
 
-// A step is a fault or a repair. docs/contributing/blackbox.md describes the actions.
+// A step is a fault or a repair. Nodes count from 1 in the order of dev.json. driver/actions.go describes the actions.
 type step struct {
 	At     float64 `json:"at"`
 	Action string  `json:"action"`
@@ -50,7 +50,7 @@ type denyRule struct {
 	Payees    map[string]string `json:"payees"` // By chain.
 }
 
-// A stream is a Poisson process that starts one operation on the wallets of one chain.
+// A stream is a Poisson process that starts one operation on the wallets of one chain, which have a Zipf distribution.
 type stream struct {
 	Operation string  `json:"operation"`
 	Chain     string  `json:"chain"`

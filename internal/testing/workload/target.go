@@ -50,7 +50,7 @@ func (w Window) GetBounds() (start, end int) {
 	return int(math.Round(float64(w[0]))), int(math.Round(float64(w[1])))
 }
 
-// Target is a bound that a run must keep. It has either AtMost or AtLeast.
+// Target is a bound that a run must keep. It has either AtMost or AtLeast, which Times multiplies by a reference.
 type Target struct {
 	Figure Figure `json:"figure"`
 	// Seconds defaults to all phases.

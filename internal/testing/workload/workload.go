@@ -25,20 +25,24 @@ import (
 // MaxFileSize is the greatest size of a workload file in bytes.
 const MaxFileSize = 1 << 20
 
-// Workload is the content of a workload file; docs/contributing/benchmarking.md describes each key.
+// Workload is the content of a workload file. The keys name, seed, businesses, wallets and phases are required.
+// [Read] has the defaults of the others, and `cuvane-bench plan` prints the effective values.
 type Workload struct {
 	Name  string    `json:"name"`
 	Seed  int64     `json:"seed"`
 	Chain api.Chain `json:"chain"`
 	// BaseShare is the fraction of the wallets that are on Base instead of Solana.
-	BaseShare        float64 `json:"base_share"`
-	NodesPerOperator int     `json:"nodes_per_operator"`
+	BaseShare float64 `json:"base_share"`
+	// NodesPerOperator above 1 adds nodes in the same order: nodes 6 to 10 are the operators' second nodes.
+	NodesPerOperator int `json:"nodes_per_operator"`
 
-	Businesses       int     `json:"businesses"`
-	Wallets          int     `json:"wallets"`
+	Businesses int `json:"businesses"`
+	Wallets    int `json:"wallets"`
+	// BusinessSizeZipf is the skew of wallets among businesses, and WalletZipf that of traffic among wallets.
 	BusinessSizeZipf float64 `json:"business_size_zipf"`
 	WalletZipf       float64 `json:"wallet_zipf"`
 
+	// PayeesPerWallet, DailyCap, PerPaymentLimit and Rules make each wallet's policy.
 	PayeesPerWallet int         `json:"payees_per_wallet"`
 	DailyCap        api.Amount  `json:"daily_cap"`
 	PerPaymentLimit api.Amount  `json:"per_payment_limit"`
@@ -50,7 +54,8 @@ type Workload struct {
 	ApprovalDelaySeconds Seconds    `json:"approval_delay_seconds"`
 	PolicyEditsPerSecond float64    `json:"policy_edits_per_second"`
 	EditKinds            []EditKind `json:"edit_kinds"`
-	ResendCount          int        `json:"resend_count"`
+	// ResendCount is the number of signed payments that are sent again at the end.
+	ResendCount int `json:"resend_count"`
 
 	Network Network `json:"network"`
 
@@ -74,7 +79,7 @@ type AmountRange struct {
 	Max api.Amount `json:"max"`
 }
 
-// Rules are the optional rules of every policy. A nil field leaves its rule out.
+// Rules are the optional rules of every policy, which docs/policy.md defines. A nil field leaves its rule out.
 type Rules struct {
 	BusinessDailyCap  *api.Amount         `json:"business_daily_cap"`
 	PayeeDailyCap     *api.Amount         `json:"payee_daily_cap"`
@@ -134,7 +139,8 @@ func (k EditKind) ChangesBusiness() bool {
 	return k == EditPayeeList || k == EditBusinessCap || k == EditBusinessFreeze
 }
 
-// Fault is an action on some nodes, which count from 1.
+// Fault is an action on some nodes, which count from 1. It acts on processes, sockets and files from outside, and waits for
+// the fault before it.
 type Fault struct {
 	AtSeconds Seconds  `json:"at_seconds"`
 	Action    Action   `json:"action"`
@@ -160,25 +166,45 @@ type Action string
 
 // The fault actions.
 const (
-	ActionKill          Action = "kill"
-	ActionStop          Action = "stop"
-	ActionRestart       Action = "restart"
-	ActionWaitReady     Action = "wait_ready"
-	ActionPause         Action = "pause"
-	ActionResume        Action = "resume"
-	ActionPartition     Action = "partition"
-	ActionHeal          Action = "heal"
-	ActionWipe          Action = "wipe"
+	// ActionKill sends SIGKILL.
+	ActionKill Action = "kill"
+	// ActionStop sends SIGTERM.
+	ActionStop Action = "stop"
+	// ActionRestart starts the process again.
+	ActionRestart Action = "restart"
+	// ActionWaitReady holds later faults until /readyz answers 200.
+	ActionWaitReady Action = "wait_ready"
+	// ActionPause sends SIGSTOP.
+	ActionPause Action = "pause"
+	// ActionResume sends SIGCONT.
+	ActionResume Action = "resume"
+	// ActionPartition holds all data between the nodes and the others. Clients still reach all nodes.
+	ActionPartition Action = "partition"
+	// ActionHeal ends the partition.
+	ActionHeal Action = "heal"
+	// ActionWipe empties the data directory. The anchor stays.
+	ActionWipe Action = "wipe"
+	// ActionDeleteHistory deletes the running node's history segments.
 	ActionDeleteHistory Action = "delete_history"
-	ActionSnapshotDisk  Action = "snapshot_disk"
-	ActionRestoreDisk   Action = "restore_disk"
-	ActionSkewClock     Action = "skew_clock"
-	ActionDelay         Action = "delay"
-	ActionStealCPU      Action = "steal_cpu"
-	ActionSlowSync      Action = "slow_sync"
-	ActionPowerLoss     Action = "power_loss"
-	ActionDrain         Action = "drain"
-	ActionReplace       Action = "replace"
+	// ActionSnapshotDisk copies the data directory.
+	ActionSnapshotDisk Action = "snapshot_disk"
+	// ActionRestoreDisk restores that copy. The anchor stays.
+	ActionRestoreDisk Action = "restore_disk"
+	// ActionSkewClock adds value_ms to the nodes' clocks.
+	ActionSkewClock Action = "skew_clock"
+	// ActionDelay adds value_ms to the nodes' messages.
+	ActionDelay Action = "delay"
+	// ActionStealCPU stops the process for a share of the time, in bursts of about value_ms. Share 0 ends it.
+	ActionStealCPU Action = "steal_cpu"
+	// ActionSlowSync makes each flush of the disk last value_ms. A commit can need several flushes: see log_sync in the
+	// result's stages_ms. It needs root, loop devices and FUSE.
+	ActionSlowSync Action = "slow_sync"
+	// ActionPowerLoss kills the node and drops its unsynced writes. It needs root, loop devices and FUSE.
+	ActionPowerLoss Action = "power_loss"
+	// ActionDrain runs `cuvane operator drain` to its end.
+	ActionDrain Action = "drain"
+	// ActionReplace replaces the node's operator in a new key epoch.
+	ActionReplace Action = "replace"
 )
 
 // ListChains returns the chains that wallets can be on.

@@ -101,9 +101,11 @@ func (m *Monitor) pollMetrics(ctx context.Context, index int, offset time.Durati
 
 // Summary holds the figures of the whole cluster.
 type Summary struct {
-	// Placement is nil if no node reported a replica.
+	// Placement has the changes of leader and the replica moves, from four polls a second. Its new_terms also counts those
+	// between polls, and lost elections. It is nil if no node reported a replica.
 	Placement *Placement `json:"placement,omitempty"`
-	// StagesMS has the stages of a payment on its coordinator, and otherDurations.
+	// StagesMS has the stages of a payment on its coordinator, and otherDurations, from the growth of local nodes' histograms.
+	// Means are exact, and percentiles are interpolated within wide buckets.
 	StagesMS map[string]Durations `json:"stages_ms,omitempty"`
 }
 

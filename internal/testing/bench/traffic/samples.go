@@ -104,7 +104,8 @@ func (s *Samples) getCounts() [outcomeCount]int {
 	return s.counts
 }
 
-// Figures summarizes some arrivals. The counts after Offered add up to it.
+// Figures summarizes some arrivals. The counts after Offered add up to it. Signed counts distinct signatures, Conflicts 409s,
+// Shed 429s, and Unanswered the arrivals without an answer after 60 s.
 type Figures struct {
 	Offered int `json:"offered"`
 	Signed  int `json:"signed"`
@@ -116,7 +117,8 @@ type Figures struct {
 	Rejected   int `json:"rejected"`
 	Shed       int `json:"shed"`
 	Unanswered int `json:"unanswered"`
-	// LatencyMS leaves out shed arrivals, and counts an unanswered one until the client gave up.
+	// LatencyMS runs from the scheduled arrival, or the approval, to the final answer. It leaves out shed arrivals, and
+	// counts an unanswered one until the client gave up.
 	LatencyMS Percentiles `json:"latency_ms"`
 }
 

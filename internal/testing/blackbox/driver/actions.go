@@ -26,35 +26,42 @@ type (
 
 // actions has the implementation of each action that a step can name.
 var actions = map[string]action{
-	"kill":              newFaultAction(workload.ActionKill),
-	"pause":             newFaultAction(workload.ActionPause),
-	"resume":            newFaultAction(workload.ActionResume),
-	"power_loss":        (*testCluster).cutPower,
-	"start":             (*testCluster).startNodes,
+	// kill, pause and resume send SIGKILL, SIGSTOP and SIGCONT. power_loss is a kill that also drops the unsynced writes.
+	"kill":       newFaultAction(workload.ActionKill),
+	"pause":      newFaultAction(workload.ActionPause),
+	"resume":     newFaultAction(workload.ActionResume),
+	"power_loss": (*testCluster).cutPower,
+	"start":      (*testCluster).startNodes,
+	// A partition drops the packets between sides until heal, and a one-way partition only those to a later side.
 	"partition":         (*testCluster).setPartition,
 	"partition_one_way": (*testCluster).setPartition,
 	"heal":              (*testCluster).setPartition,
-	"offset_clock":      (*testCluster).offsetClocks,
-	"limit_disk":        newSettingAction(func(c *testCluster, node, value int) { c.disks[node].SetLimit(value) }),
+	// The value of these four is seconds, disk operations a second, a percentage and milliseconds. No value ends the fault.
+	"offset_clock": (*testCluster).offsetClocks,
+	"limit_disk":   newSettingAction(func(c *testCluster, node, value int) { c.disks[node].SetLimit(value) }),
 	"drop_packets": newSettingAction(func(c *testCluster, node, value int) {
 		c.GetNetwork().SetLossRate(c.getNode(node).GetID(), float64(value)/100)
 	}),
 	"delay_packets": newSettingAction(func(c *testCluster, node, value int) {
 		c.GetNetwork().SetDelay(c.getNode(node).GetID(), time.Duration(value)*time.Millisecond)
 	}),
+	// These copy, delete and restore the data directory, without or with the anchor.
 	"snapshot":              newConcurrentAction((*testCluster).takeSnapshot),
 	"wipe":                  newDataLossAction(workload.ActionWipe, keepAnchor),
 	"wipe_with_anchor":      newDataLossAction(workload.ActionWipe, os.Remove),
 	"roll_back":             newDataLossAction(workload.ActionRestoreDisk, keepAnchor),
 	"roll_back_with_anchor": newDataLossAction(workload.ActionRestoreDisk, restoreAnchor),
-	"delete_history":        newFaultAction(workload.ActionDeleteHistory),
-	"wait_ready":            newFaultAction(workload.ActionWaitReady),
-	"upgrade":               (*testCluster).upgradeNodes,
-	"approve_epoch":         (*testCluster).approveEpoch,
-	"start_epoch":           (*testCluster).startEpoch,
-	"replace":               newConcurrentAction((*testCluster).replaceOperator),
-	"erase_keys":            newConcurrentAction((*testCluster).eraseKeys),
-	// The workload ends by itself at the step's time, so that it still checks its history: see getWorkloadSeconds.
+	// delete_history deletes the history segments, and wait_ready waits for /readyz.
+	"delete_history": newFaultAction(workload.ActionDeleteHistory),
+	"wait_ready":     newFaultAction(workload.ActionWaitReady),
+	// upgrade restarts the nodes with the current build, in a cluster that started with --previous-binary.
+	"upgrade": (*testCluster).upgradeNodes,
+	// These are the steps of a key epoch. The step's nodes rotate, and its value is the replaced operator.
+	"approve_epoch": (*testCluster).approveEpoch,
+	"start_epoch":   (*testCluster).startEpoch,
+	"replace":       newConcurrentAction((*testCluster).replaceOperator),
+	"erase_keys":    newConcurrentAction((*testCluster).eraseKeys),
+	// This stops the peak workload, which ends by itself at the step's time, so that it still checks its history: see getWorkloadSeconds.
 	"stop_background_solana": func(*testCluster, context.Context, step) error { return nil },
 }
 

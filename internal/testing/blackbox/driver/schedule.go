@@ -12,7 +12,7 @@ import (
 	"github.com/cuvane/cuvane/internal/testing/workload"
 )
 
-// A schedule has what the driver needs of a schedule's file and of its plan. docs/contributing/blackbox.md describes both.
+// A schedule has what the driver needs of a schedule's file and of its plan. ../schedule.go describes both.
 type schedule struct {
 	PlanFile         string           `json:"plan"`
 	Seconds          workload.Seconds `json:"seconds"`
