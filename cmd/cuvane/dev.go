@@ -23,7 +23,13 @@ func newDevCommand() *cobra.Command {
 		Long: `Run a development cluster, the verifier, a relay and a sample seller on this machine, until SIGTERM or SIGINT.
 
 Each node is its own process on loopback ports. Once all are ready, DIR/dev.json describes them.
-An existing DIR is reused with its data and ports. A node that dies is not restarted.`,
+An existing DIR is reused with its data, ports and configuration files. A node that dies is not restarted.
+
+DIR holds all five key files, so never put real funds in such a cluster. Its files are:
+  dev.json      the cluster ID, and each node's URL, PID and files, while the cluster runs
+  ca.pem        the CA of the API certificates
+  platform.key  the platform key
+  operator-N/   the operator's key file, and each node's configuration, log and data`,
 		Example: "  cuvane dev --dir dev\n  cuvane dev --dir lab --create-only --hosts a,b,c,d,e",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

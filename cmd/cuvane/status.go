@@ -65,7 +65,16 @@ The exit code is 0 if the cluster is healthy, 2 if it has problems but every sha
 shard cannot sign or none of three or more nodes answers, and 1 for any other error.
 
 With --restart, it only says whether that node can restart without harm to signing, and exits with 0
-if so and with 2 if not.`,
+if so and with 2 if not.
+
+The columns are:
+  VOTES    the node's caught-up voters among its replicas
+  LEADS    the shards that it leads
+  LAG      the most committed entries that one of its replicas has not applied
+  NONCES   its smallest pool of a peer's nonce commitments; an empty pool costs one round trip
+  STOCK    how long its correlation pool for Base would last at the recent peak rate
+  RESTART  safe if three other operators can sign in each of its shards, with correlations for a minute
+  CLOCK    its clock minus the median of the operators' clocks`,
 		Example: "  cuvane status --config node.toml\n  cuvane status --dev dev/dev.json --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -14,6 +14,14 @@ import (
 
 // An export of a range has all changes, which give the policies, but only the range's payments. The hash chain cannot cover that,
 // so the operators attest its records in excerpts, which together span the whole history (journal/state-certificates.md).
+//
+// The header has a range and the shard's last recovery, and no hash or attestations. The excerpts have no gap, and a line follows each:
+//
+//	{"excerpt":{"after":0,"through":90,"only_changes":true,"attestations":[]}}
+//
+// Those without only_changes hold the range and one event on each side. Each attestation is that of a head with count 0. Its hash is the
+// SHA-256 of "cuvane-excerpt-v1\nRECOVERY AFTER THROUGH ONLY_CHANGES\n", in hex, decimal and true or false, followed by each record's
+// hash: the SHA-256 of its sequence, as 8 big-endian bytes, and its bytes.
 
 const exportFormatWithRange = "cuvane-audit-v4"
 

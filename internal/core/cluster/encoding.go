@@ -13,7 +13,7 @@ const proposalVersion = 1
 
 func compareApprovals(a, b EpochApproval) int { return bytes.Compare(a.Key[:], b.Key[:]) }
 
-// Encode returns the canonical encoding, which docs/formats.md describes.
+// Encode returns the canonical encoding, which the package comment describes.
 func (p *Proposal) Encode() []byte {
 	manifest := p.Manifest.Encode()
 	data := append(binary.BigEndian.AppendUint16([]byte{proposalVersion}, uint16(len(manifest))), manifest...)

@@ -1,4 +1,3 @@
-// Package cluster names the members of a cluster and holds its public manifest.
 package cluster
 
 import (

@@ -29,7 +29,7 @@ const (
 	// operators' signatures and, unless it is zero, the plan's time. After the first key epoch, all certificates follow.
 	changeRecover
 	// changeExpand gives the only voter after a recovery at least three others. Its body is a sequence of
-	// bodies of changeEnterJoint.
+	// bodies of changeEnterJoint. It exists since peer protocol 9.
 	changeExpand
 	// changeKeyEpoch puts a later manifest in force. Its body is all certificates up to that one.
 	changeKeyEpoch

@@ -15,7 +15,7 @@ import (
 
 // An archive is fileHeader and its cluster's tag, followed by wal.RecordAppend records, whose positions are file offsets. fileHeaderV1
 // has no tag, and its records are never compressed. The name holds the fields of a fileName. Those of earlier releases end after the
-// digest or the last index.
+// digest or the last index. The tag is the first 8 bytes of the cluster ID. compression.go describes compressed records.
 const (
 	fileHeader          = "cuvane log archive 2\n"
 	fileHeaderV1        = "cuvane log archive 1\n"

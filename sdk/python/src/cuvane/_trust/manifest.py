@@ -1,4 +1,4 @@
-"""One key epoch's manifest, and the nodes' rules for its successor. docs/formats.md specifies them."""
+"""One key epoch's manifest, and the nodes' rules for its successor. internal/core/cluster/doc.go specifies them."""
 
 import hashlib
 import re
