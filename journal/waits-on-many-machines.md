@@ -10,3 +10,75 @@ None of the changes since c8d825a9 has run on separate machines, whose network, 
 3. Do twenty machines with a million wallets sign three times what five do?
 
 The first two need five nodes and three generators. The third needs twenty nodes and eight generators.
+
+## Setup
+
+Shared 8-core AMD EPYC virtual machines with a tunnelled network, round trips of 2 to 3 ms and syncs of 0.4 to 1.2 ms. The sets of five had IFMA, and the twenty had not.
+*Steal* is the range over the nodes. Each run has a new cluster, three to seven generators with `--transport stream --clients 16`, and a checked history. No run broke P1 to P4.
+For 30 ms, each node delays all that it sends by 14 ms, so a client's round trip is 16 ms.
+
+Four properties of these machines change the figures:
+
+| Property | Effect |
+| --- | --- |
+| **The hosts' other guests** | One build had a median of 35 ms at 60,000 a second with 1% of steal, and saturated near 95,000. An hour earlier, with up to 18%, it had 65 ms and 75,000. **Single runs a few minutes apart cannot show a gain of 15%.** |
+| A node gets at most 5.9 of its 8 cores | The tunnel takes 0.5. One core stays idle even in an overload, while the node's threads wait 2 s a second on run queues. The guest kernel is set to pack threads onto few cores, which is the likely cause. |
+| The data volume is a loop device | A sync took 5.5 ms there and 1.4 on the root disk, and the median at 60,000 a second was 122 ms against 65. **All other runs here use the root disk.** [The earlier entry](limits-on-many-machines.md) probably did not, so part of its "waits" were that device. |
+| TCP uses BBR | See [Between regions](#between-regions). |
+
+## One payment through every queue
+
+A temporary build timed each hand-off, at 65,000 Solana payments a second with ordinary rounds and 1 to 9% of steal. These are means in ms.
+*Weighted* weights each wait by its length, which is nearer to what a payment meets in a burst.
+
+| Wait | Mean | Weighted | Times in `reserve` |
+| --- | ---: | ---: | ---: |
+| A shard waits for a worker | 0.8 | 2.4 | 3 |
+| Its pass | 0.1 | 1.6 | 3 |
+| A message waits for the flush and the link's writer | 1.0 | 3.5 | 2 |
+| The network, from that write until the peer has read it | 3.9, with the clocks' error | | 2 |
+| A log write waits for the flush and the sync before it | 1.7 | | 1 |
+| The sync | 1.2 | 2.4 | 1 |
+| **Sum** | **15.4** | | Measured: 14.6 |
+
+The stages took 10.3 (`verify`, half of it the wait for a block), 14.6, 6.6, 14.2, 11.6 and 3.9 ms. So no queue stands out: half of a stage is the tunnel, and the rest is a dozen waits of a millisecond.
+A batch runs for 0.1 to 1.4 ms, and a runnable goroutine waits 0.2 ms.
+
+**The p99 is the garbage collector.** At that rate, seconds without a collection have a p99 of 43 to 55 ms, and seconds with one 100 to 220. A collection marks 320 MB for 90 to 130 ms, on two cores,
+and write barriers take about 0.6 more. That leaves 3.1 cores for a load of 4.9, and each of a payment's waits on that node then takes 15 to 30 ms. With a million wallets, marking takes up to 0.4 s.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Shard passes and flushes ahead of batches (d73d6b0b1) | The first pair of runs showed 52 ms against 61, **and that was the hosts.** On quiet ones both had 35 ms. At 95,000 a second it had 166 ms and shed 14,731 calls, against 98 and none, probably because each pass took less input. |
+| The same, with a step's wait counted 3 or 8 times | 180 and 155 ms at 95,000, with more steal. Weight 1, which is today's order, had 97. 92b981b28 reverts both. |
+| The flush ahead of all tasks; 12 or 7 threads; 10 shards | Medians of 64, 67, 54 and 54 ms against 61: within the noise |
+| Direct rounds in one city | At 65,000 a second the medians were 37, 40 and 45 ms against 41 and 40. But 2 to 3% of the rounds are closed, mostly in collections. At 95,000, two of three runs shed, against none of two. On Base at 45,000, the seconds' p99 was 93 to 355 against 88 to 206. |
+| 8,192 nonces for each signer instead of 2,048 | No difference |
+| `GOGC=4000` on machines that had never used 13 GB | **A collapse at 65,000 a second, with waits of 16 s.** New pages took a further 1.2 cores, or about 3 s a gigabyte. Clients' queues and hedges did the rest. |
+| A window that keeps the peak rate of the last second | Three survivors signed no more, and it failed `TestWindowRecoversFromABurstOfRetries`. |
+| New calls queue for at most 1.2 s | In the model a flood's late 429s fell from about 430 to 25 at a latency of 10 ms, and by a tenth at 110. It is a further term that does not remove the cause. At 1.1 s, cold starts shed. |
+
+## What changed
+
+| Change | Cause | Its own gain |
+| --- | --- | --- |
+| The kind of round follows the distance | A peer's round trip follows the lowest recent samples, and under a lasting load all of those have waited. From about 50,000 a second it exceeded 6 ms in one city. The distance now subtracts both ends' queueing, down to the connection's lowest sample. | That of ordinary rounds in the table above |
+| A node's delay excludes its own load | The planner used the same round trip. And a saturated node here "loses" 30% of its cores, which counted as 10 ms of delay. So a busy 0.4 s moved all of a node's shards to its equals. The tolerated loss is now 36%. | Twenty nodes at 60,000 to 200,000 a second: 22 changes of leader instead of 63, in one pair of runs |
+| A work queue's turn ends after eight batches for each core | A returning replica prepared all its entries in one turn, while its peers' fork checks waited for its shards. | Two nodes of one core return after 18 s, at 5,000 a second on one machine. The longest wait was 716, 785 and 805 ms, against 972, 850 and 927. The slow seconds lasted longer in two of the three pairs. |
+
+A returning node of one core still answers a fork check only after about 0.4 s. By reading, each of its 32 shards applies 256 KiB in a pass, and an answer needs a whole cycle of those.
+With eight cores, `unmask` rose from 55 ms to about 90 during a return. Smaller passes for a replica that lags were not tried: a busy shard's follower might then never catch up.
+
+## Between regions
+
+About every 10 s, BBR [cuts a connection's window to four packets](bugs/elections/leaders-change-under-bbr.md). Twenty links do that in turn, and a direct round needs several. These runs alternated, for 24 s at 30 ms:
+
+| p50 / p99, ms | BBR | CUBIC | Reno |
+| --- | --- | --- | --- |
+| Solana, 30,000 a second | 76 / 130 | 73 / 106 | 74 / 106 |
+| Base, 10,000 a second | 89 / 174 | 87 / 119 | |
+
+The runs with BBR also had more steal, up to 9% against 5%. The node does not choose the algorithm, because BBR is the better one on a link that loses packets, and an unprivileged process often may not choose CUBIC.
+The manual recommends it instead. The tables below use CUBIC.
