@@ -108,7 +108,9 @@ func computeDelayToMultiple(interval time.Duration) time.Duration {
 // MeasureCPU implements shard.Driver.
 func (s *scheduler) MeasureCPU() placement.CPUSample {
 	now := time.Now()
-	return s.cpuMeter.measureCPU(now, readCPUTime(), s.workers.measureUtilization(now))
+	sample := s.cpuMeter.measureCPU(now, readCPUTime(), s.workers.measureUtilization(now))
+	sample.StolenShare = s.cpuMeter.measureStolenShare(readMachineTimes())
+	return sample
 }
 
 // HandleLeaderChange implements shard.Driver.
