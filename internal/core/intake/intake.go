@@ -131,7 +131,7 @@ func New(config Config) *Intake {
 		classes: [...]class{
 			{window: newWindow(controlWindow), limit: newPaymentLimit()},
 			{chain: api.ChainSolana, window: newWindow(128), limit: newPaymentLimit()},
-			{chain: api.ChainBase, window: newWindow(80), limit: newPaymentLimit()},
+			{chain: api.ChainBase, window: newBaseWindow(), limit: newPaymentLimit()},
 		},
 	}
 	in.RoleLookups = work.NewQueue(maxRoleLookupCount, config.Notify, in.lookUpRoles)

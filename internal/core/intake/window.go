@@ -1,9 +1,12 @@
 package intake
 
 import (
+	"math"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
 	"github.com/cuvane/cuvane/internal/core/replica"
+	"github.com/cuvane/cuvane/internal/crypto/dkls"
 )
 
 const (
@@ -16,6 +19,9 @@ const (
 	maxLatency = time.Second
 	// minWindow is also added once in each latency. That makes leaders which share a bottleneck converge to equal parts of it.
 	minWindow = 32
+	// maxBaseWindow keeps the sessions of all leaders within a signer's bound, whether three or five nodes share the work. A signer
+	// abstains beyond it. That wastes the other two signers' work and leaves cores idle, so the window would grow further.
+	maxBaseWindow = dkls.MaxOpenMembers / cluster.Threshold
 	// maxGrowth bounds the factor by which a window grows in one latency.
 	maxGrowth = 4
 	// These are the time constants of window.rate and window.queueDelay, and that with which an unused window shrinks.
@@ -26,7 +32,7 @@ const (
 // payments. So it needs no estimate of the time that a payment spends in the network or on disks, which the load itself
 // would raise. journal/admission.md has the alternatives.
 type window struct {
-	size, initialSize float64
+	size, initialSize, maxSize float64
 	// targetLatency is the latency that payments would have at TargetQueueDelay.
 	targetLatency time.Duration
 	// latency is the recent mean. It changes only gradually, so that neither a stall nor a burst of retries decides what is shed.
@@ -43,7 +49,13 @@ type window struct {
 }
 
 func newWindow(initialSize float64) window {
-	return window{size: initialSize, initialSize: initialSize, targetLatency: minTargetLatency}
+	return window{size: initialSize, initialSize: initialSize, maxSize: math.Inf(1), targetLatency: minTargetLatency}
+}
+
+func newBaseWindow() window {
+	w := newWindow(80)
+	w.maxSize = maxBaseWindow
+	return w
 }
 
 func (w *window) recordCompletion(latency time.Duration) {
@@ -76,7 +88,7 @@ func (w *window) resize(queueDelay time.Duration) {
 	default:
 		size = min(size, max(demand, w.size-(w.size-w.initialSize)/decayTickCount))
 	}
-	w.size = max(size, minWindow)
+	w.size = min(max(size, minWindow), w.maxSize)
 }
 
 func (w *window) endTick() {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cuvane/cuvane/internal/core/cluster"
+	"github.com/cuvane/cuvane/internal/crypto/dkls"
 	"github.com/cuvane/cuvane/internal/testing/knownbug"
 )
 
@@ -179,4 +181,19 @@ func TestPaymentsThatTakeOverASecondAreNotShedBesideIdleCPUs(t *testing.T) {
 		violation = fmt.Errorf("a fifth of the capacity has %v", load)
 	}
 	knownbug.ExpectFailure(t, violation)
+}
+
+// Signers that abstain leave the cores idle, so no queueing delay stops the window.
+func TestBaseWindowsOfAllLeadersFitOneSigner(t *testing.T) {
+	base := &newModel(1, 0).classes[2]
+	for range 500 {
+		for range base.getWindowSize() / 10 {
+			base.window.recordCompletion(200 * time.Millisecond)
+		}
+		base.window.resize(time.Millisecond)
+		base.window.endTick()
+	}
+	if size := base.getWindowSize(); size*cluster.Threshold > dkls.MaxOpenMembers || size < dkls.MaxOpenMembers/4 {
+		t.Errorf("the window is %d, expected nearly a third of a signer's %d sessions", size, dkls.MaxOpenMembers)
+	}
 }

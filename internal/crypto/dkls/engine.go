@@ -22,7 +22,7 @@ const (
 	Timeout = 5 * time.Second
 
 	// MaxOpenMembers bounds the members of all sessions of an Engine.
-	MaxOpenMembers = 4096
+	MaxOpenMembers = 8192
 	// maxEarlySessions bounds the sessions that have not started, and for which one store holds input.
 	maxEarlySessions = 4096
 
