@@ -9,6 +9,11 @@ info:
     or duplicate key, or an unknown query parameter of a read, is a 400. After a 429, a 503 or a
     timeout the outcome is unknown: repeat the call with the same path and body. Sign it again only
     if its timestamp is too old, or if the `detail` says so.
+
+    A response has a header such as `Server-Timing: total;dur=1300.2, leader;dur=131.0, queue;dur=7.0`,
+    in milliseconds. `total` is the time at the node that received the call. A payment also has the time
+    at its leader, and the part of that before it started. The rest of `total` went to forwarding or an
+    election. An item of a payment stream has neither this header nor `traceparent`.
 security:
   - {key: [], timestamp: [], signature: []}
 tags:
@@ -94,7 +99,27 @@ paths:
       operationId: streamPayments
       tags: [payments]
       summary: Send many signed payments on one HTTP/2 stream
-      description: Full duplex. Each item carries its own signature. docs/api.md defines the frames.
+      description: |
+        The stream is full duplex. The call itself is not signed. Each item is one signed `PUT` of a payment, and gets that call's
+        answer as soon as it is ready. Both bodies are sequences of frames with big-endian integers:
+
+        | Request frame | Bytes | Answer frame | Bytes |
+        | --- | --- | --- | --- |
+        | Size of the rest, at most 32 KiB | 4 | Size of the rest | 4 |
+        | Item ID, chosen by the client | 8 | Item ID | 8 |
+        | Flags: 1 for `Cuvane-Require-Receipt`, 2 for a recovery time | 1 | HTTP status | 2 |
+        | `Cuvane-Timestamp`; `Cuvane-Deadline` or 0 | 8+8 | `Retry-After`, or 0 | 4 |
+        | `Cuvane-Key`; `Cuvane-Signature`; with flag 2, a positive `Cuvane-Recovery-Time` | 32+64+8 | Length, and `Cuvane-Leader` | 2+n |
+        | Length, and the signed path and query | 2+n | Length, and `Cuvane-Receipt` | 2+n |
+        | Body | The rest | Body | The rest |
+
+        - Status 0 is a keep-alive. One starts the response, and one follows any 50 ms without a frame while an answer is due. Its
+          ID is 1 if the node has completed a payment in the last 100 ms.
+        - Status 1 closes the stream. The node answers what it has read, and further items need another stream.
+        - An item without flag 2 has recovery time 0 if the call itself has the header `Cuvane-Recovery-Time`, and otherwise none.
+        - An invalid item fails alone, and an item without an answer has an unknown outcome.
+        - Keep reading the answers, or the node ends the stream.
+        - Use single calls if the first frame does not arrive, as behind a proxy that buffers bodies.
       security: []
       requestBody:
         content: {application/vnd.cuvane.stream: {schema: {type: string, format: binary}}}
@@ -765,7 +790,8 @@ paths:
       summary: Replace or remove an agent's key in many wallets, all or none (admins)
       description: >
         Each wallet that lists `old_key` gets its next policy version. With `new_key`, every wallet must
-        list one of the two keys. The wallets may have 60,000 payees and agents in all.
+        list one of the two keys. The wallets may have 60,000 payees and agents in all. A rotation back to an earlier key
+        may cross 20,000 earlier rotations in all; a revocation or a rotation to a new key crosses none.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AgentRotation"}}}
@@ -826,6 +852,7 @@ paths:
       description: >
         The authorization ends after 24 hours, or when the business's or the wallet's policy gets another
         version. After an admin's freeze, a withdrawal that was collecting votes gets 409 for good.
+        The platform's freeze discards no vote, and ends an authorization only if the business was not frozen.
         Withdrawals and payments share a wallet's request IDs. During a recovery's freeze, the authorization
         makes a `failed` payment without a transaction, which is then the answer to any bytes.
       parameters:
@@ -834,6 +861,8 @@ paths:
           description: >-
             The wallet's `freeze_count` that the sender has read, or 0 if it has none. The vote gets 409 `version_conflict` if the count
             has changed. Without it, the vote gets that 409 until its timestamp is 5 minutes past an admin's latest freeze.
+            The SDKs and the command line send it if they have read it within 2 s of their start. After a later read, the command line
+            sends it only without `--yes`, and warns before its prompt.
           schema: {type: integer, minimum: 0}
       requestBody:
         required: true
@@ -1024,12 +1053,28 @@ components:
       type: apiKey
       in: header
       name: Cuvane-Signature
-      description: >
-        The Ed25519 signature, in hex, of six lines joined by a line feed: `cuvane-v1`, the cluster ID,
-        the method, the path and query as sent, the timestamp, and the hex SHA-256 of the body.
-        With a body above 16 KiB, also send that hash in the optional header `Cuvane-Body-Hash`.
-        A command that reaches its leader after the optional header `Cuvane-Deadline`, the cluster's time in Unix milliseconds, gets 408.
-        A passkey sends its proof in the header `Cuvane-Passkey` instead, as docs/api.md describes.
+      description: |
+        The Ed25519 signature, in hex, of six lines joined by a line feed: `cuvane-v1`, the cluster ID, the method, the path and
+        query as sent, the timestamp, and the hex SHA-256 of the body.
+
+        These headers are optional, and the last two are unsigned:
+
+        - `Cuvane-Body-Hash` is the sixth line. Send it with a body above 16 KiB, so that callers without a key cannot use up the
+          memory for it.
+        - `Cuvane-Deadline` is the cluster's time, in Unix milliseconds, from which this copy of a command gets 408 at its leader.
+          It keeps a node that was paused from signing bytes that you have abandoned.
+        - `Cuvane-Recovery-Time` is the time of the shard's latest recovery that you know, or 0. A log with another one answers
+          503. If its own is later, the problem has `recovery`: check its `receipt`, store its `time`, and repeat the call with
+          that.
+
+        A passkey sends a proof, in base64, as `Cuvane-Passkey`. `Cuvane-Signature` is the proof's SHA-512, and `Cuvane-Key` is
+        the SHA-256 of `cuvane-passkey-v1\n<origin>\n<DER public key>`. Numbers are big-endian.
+
+        | Call | Proof | Its WebAuthn challenge is the SHA-256 of |
+        | --- | --- | --- |
+        | A command | An assertion: the 64-byte signature (for ES256, r and the low s), then the origin, public key, `authenticatorData` and `clientDataJSON`, each after its 2-byte length | The six lines above |
+        | A freeze whose `call_id` is an Ed25519 key in hex, up to 24 hours after its assertion | That assertion; its timestamp in 8 bytes; that key's signature of the six lines | The six lines with the assertion's timestamp |
+        | A read | An Ed25519 session key; its expiry within an hour, plus 5 minutes for a fast clock, as 8 bytes of Unix milliseconds; its signature of `cuvane-read-v1\n<Cuvane-Timestamp>`; an assertion | `cuvane-session-v1\n<cluster ID>\n<business>\n<session key, hex>\n<expiry>` |
 
   parameters:
     shard: {name: shard, in: path, required: true, description: Below the manifest's shard count., schema: {type: integer, minimum: 0}}
@@ -1050,6 +1095,7 @@ components:
       description: >
         The cluster's time, in Unix milliseconds, from which these bytes must not be sealed. With it, bytes that are
         invalid or late get a 400 `transaction_rejected`, which leaves the request ID unused or its payment `approved`.
+        After a fault, the signature and its `decided_at` can be later than this time.
       schema: {type: integer, format: int64, minimum: 1}
     cursor: {name: cursor, in: query, description: The previous page's `next_cursor`., schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -1075,7 +1121,7 @@ components:
       description: >
         The proof of a verdict. It is set on the 200 of every admin change, on every answer about one
         payment that is `refused` or `failed`, and on the answer to a GET of one `signed` payment.
-        Without a valid one the outcome is unknown. docs/api.md says how to check it.
+        Without a valid one the outcome is unknown. The schema `Receipt` says how to check it.
       content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
 
   responses:
@@ -1123,7 +1169,13 @@ components:
       description: The call was rejected with 400, 401, 403, 404, 409 or 413, and never takes effect. An earlier copy may have, if the problem has `executed` or is a 401 for an expired timestamp without `unexecuted`. An admin's rejected change can still confirm its key. After 408 or 431, another copy can still take effect.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
     RetryLater:
-      description: The node is overloaded or a quota is used up (429), or the node reached no quorum (503). The outcome is unknown.
+      description: |
+        The node is overloaded or a quota is used up (429), or the node reached no quorum (503). The outcome is unknown.
+
+        A lasting overload queues only 0.1 s of payments. An admitted payment is shed only if its leader or its share of the
+        capacity is lost meanwhile. Reads, lists, large bodies and freezes of policies with 512 addresses or more are also
+        limited, and one business may use a third of each limit. Forged calls count against their connection. A node whose HTTP/2
+        buffers reach 768 MiB closes the connection that holds most of them, and prefers one that has carried no valid call.
       headers:
         Retry-After: {required: true, description: Seconds., schema: {type: integer, minimum: 1}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
@@ -1158,13 +1210,13 @@ components:
           type: object
           additionalProperties: false
           required: [time, receipt]
-          description: For `unavailable` if the shard has a later recovery than the request header `Cuvane-Recovery-Time`. docs/api.md says how to check it.
+          description: For `unavailable` if the shard has a later recovery than the request header `Cuvane-Recovery-Time`. The schema `Receipt` says how to check it.
           properties:
             time: {type: integer, format: int64}
             receipt: {$ref: "#/components/schemas/Receipt"}
         executed: {type: boolean, description: An earlier copy of this signed request was executed. The problem describes only this copy.}
         unexecuted: {type: boolean, description: "The timestamp has expired, and no copy of this signed request was executed."}
-        reason: {$ref: "#/components/schemas/Reason"}
+        reason: {allOf: [$ref: "#/components/schemas/Reason"], description: "For `transaction_rejected`, only in the answer to a request's first copy."}
         limits: {$ref: "#/components/schemas/TransactionLimits"}
     TransactionLimits:
       type: object
@@ -1362,7 +1414,8 @@ components:
       minimum: 0
       description: >-
         No part of the policy. A read of an edited policy has the version of its latest edit, and the next edit sends it back unchanged.
-        An edit that would replace a later edit gets 409 `version_conflict`, unless its key sent that one without `base_hash`.
+        An edit that would replace a later edit or rotation gets 409 `version_conflict`, unless its key sent that one without `base_hash`,
+        which the command line and the console always send.
     BusinessFreeze:
       type: object
       additionalProperties: false
@@ -1437,10 +1490,19 @@ components:
         base_version: {$ref: "#/components/schemas/BaseVersion"}
         payee_lists: {type: array, items: {$ref: "#/components/schemas/ID"}, description: Lists of the business policy whose members are also allowed.}
         group: {allOf: [$ref: "#/components/schemas/ID"], description: The entry of the business's `groups` whose caps the wallet shares.}
-        payee_daily_cap: {$ref: "#/components/schemas/Amount"}
+        payee_daily_cap:
+          allOf: [$ref: "#/components/schemas/Amount"]
+          description: >-
+            On the day that the rule is added, the payees beyond the first 32 share their earlier payments, and two that
+            were paid before it can share a total.
         monthly_cap: {$ref: "#/components/schemas/Amount"}
-        rolling_24h_cap: {$ref: "#/components/schemas/Amount"}
-        payments_per_minute: {type: integer, minimum: 0}
+        rolling_24h_cap: {allOf: [$ref: "#/components/schemas/Amount"], description: "A payment counts up to 5 minutes too long, or 1 hour if it predates the rule."}
+        payments_per_minute:
+          type: integer
+          minimum: 0
+          description: >-
+            A payment counts up to 0.25 s too long, or 15 s if it predates the rule. If the wallet has room by the caller's
+            clock but not by the cluster's, the answer is 429 instead of a refusal.
         agent_expiry:
           type: object
           description: For an agent's key, the time from which it is no longer an agent.
@@ -1622,6 +1684,7 @@ components:
       description: >
         Each payment is in one sum. The first three hold signed payments, whether or not the chain has executed them,
         and `failed` holds failed ones of any kind. A withdrawal of another asset than USDC adds no amount.
+        Totals verify no signature, so an invalid one that a leader recorded before entry version 3 counts as signed.
       additionalProperties: false
       required: [purchases, internal_transfers, withdrawals, failed, max_fees_lamports, max_fees_wei]
       properties:
@@ -1820,7 +1883,9 @@ components:
     GroupLimits:
       type: object
       additionalProperties: false
-      description: The caps on all the wallets of a group together. A group without any only counts.
+      description: |
+        The caps on all the wallets of a group together. A group without any only counts. It keeps its totals if it is removed and
+        added again. When a wallet changes its group, each open payment stays reserved in the old one until it is evaluated again.
       properties:
         daily_cap: {$ref: "#/components/schemas/Amount"}
         monthly_cap: {$ref: "#/components/schemas/Amount"}
@@ -1887,7 +1952,18 @@ components:
       type: object
       additionalProperties: false
       required: [daily_cap, signed, reserved, remaining]
-      description: A wallet's fees and rent of the day, in lamports or wei. A payment whose fee and rent another account pays needs none.
+      description: |
+        A wallet's fees and rent of the day, in lamports or wei. A payment whose fee and rent another account pays needs none.
+
+        A dollar cap also bounds the fees that were signed while it was set, at $200 for one SOL or $4,000 for one ETH, plus ten
+        times the limit for one payment:
+
+        | Cap | Bounds the fees of | With an explicit daily fee cap |
+        | --- | --- | --- |
+        | `agent_limits` | That agent, for each day and in total | Rises by the ratio of that cap to the smallest dollar cap, if that is above 1 |
+        | `unlisted_payees.daily_cap` | The day's payments within that cap | The same |
+        | `monthly_cap` | The wallet's month | Does not apply |
+        | A cap of the business or a group | All its wallets in that day or month | Does not apply to that wallet |
       properties:
         daily_cap: {type: integer, minimum: 0}
         signed: {type: integer, minimum: 0}
@@ -1901,7 +1977,16 @@ components:
       type: object
       additionalProperties: false
       required: [path, signatures]
-      description: Operators' signatures over the root of a Merkle tree of addresses. docs/api.md says how to check it.
+      description: |
+        Operators' signatures over the root of a Merkle tree of addresses. To check it:
+
+        1. Start from `hash = SHA-256(0x00 ‖ "<business>\n<wallet>\n<chain>\n<address>")`. If the proof has `holders`, continue
+           with `hash = SHA-256(0x02 ‖ "<hash in hex>\n<epoch>")`, with `"\n<operator>"` appended for each of them.
+        2. For each element of `path`, set `hash = SHA-256(0x01 ‖ lower ‖ higher)` of `hash` and that element, ordered as bytes.
+        3. Require three different operators in `signatures` whose identity keys in the manifest signed `"cuvane-wallets-v1\n" ‖
+           cluster ID ‖ hash`, with the ID and the hash as 32 bytes each.
+
+        With `epoch` or `successors`, use the newest manifest, as docs/formats.md describes.
       properties:
         epoch: {type: integer, minimum: 1, description: The key epoch of the signatures. Absent in epoch 0.}
         holders: {type: array, items: {type: integer, minimum: 1, maximum: 5}, description: "The operators that hold shares of an earlier key epoch. If it is absent, the signers are the holders."}
@@ -1911,6 +1996,23 @@ components:
       type: object
       additionalProperties: false
       required: [level, path, signatures]
+      description: |
+        To check a receipt:
+
+        1. For a payment, check that `wallet`, `request_id` and `intent` are yours.
+        2. Start from `hash = SHA-256(0x00 ‖ text)`, where `text` is these lines, joined by `\n` with no final newline.
+
+           | Answer | Lines |
+           | --- | --- |
+           | Refusal | `refusal`; the business; then, as the answer spells them, `wallet`, `request_id`, `intent.asset`, `intent.payee`, `intent.amount`, the hex SHA-256 of `intent.description`, `policy_version.business`, `policy_version.wallet`, `reason.code`, `reason.limit`, `reason.remaining` and `reason.objector`. An absent `objector` is `0`, and any other absent field is empty. |
+           | `failed`, or `refused` with `before_recovery` | `failure`; the business; `wallet`; `request_id`. It does not prove that no signature exists. |
+           | Signed payment | `seal`; the lines of a refusal from the business to the description's hash; `withdrawal.units`, or an empty line; the hex SHA-256 of the transaction's bytes |
+           | Admin change | `acknowledgement`; your request's `Cuvane-Key` and `Cuvane-Signature`, in lowercase hex |
+           | Recovery | `recovery`; `recovery.time` |
+
+        3. Apply `path` as for an `AddressProof`.
+        4. Require four different operators if `level` is `applied`, or three if it is `cleared`, whose identity keys signed
+           `"cuvane-receipt-v1\n" ‖ cluster ID ‖ shard ‖ hash ‖ level`, with the shard as 2 big-endian bytes.
       properties:
         epoch: {type: integer, minimum: 1, description: The key epoch of the signatures. Absent in epoch 0.}
         level: {type: string, enum: [applied, cleared], description: "`applied` needs four operators, and `cleared` three."}
@@ -1943,7 +2045,7 @@ components:
         transaction: {$ref: "#/components/schemas/Bytes"}
     PayeeWallet:
       allOf: [$ref: "#/components/schemas/ID"]
-      description: Makes the payment an internal transfer. It names the business's wallet whose address is the intent's payee. The first request of a request ID decides it.
+      description: Makes the payment an internal transfer. It names the business's wallet whose address is the intent's payee, which every node checks up to the seal. The first request of a request ID decides it.
     CheckRequest:
       type: object
       additionalProperties: false

@@ -1,6 +1,6 @@
 package main
 
-// This file checks address proofs and receipts, as docs/api.md describes them.
+// This file checks address proofs and receipts, as api/openapi.yaml describes them.
 
 import (
 	"bytes"

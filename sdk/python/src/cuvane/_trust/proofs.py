@@ -1,4 +1,4 @@
-"""Address proofs and receipts, which need a quorum of the newest manifest. docs/api.md specifies them."""
+"""Address proofs and receipts, which need a quorum of the newest manifest. api/openapi.yaml defines them."""
 
 import hashlib
 
