@@ -82,6 +82,10 @@ func defineOffline(command *cobra.Command, run func(s *session, manifest *cluste
 func newAuditVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify EXPORT", Short: "Verify an export with nothing but the manifest",
+		Long: `Verify an export with nothing but the manifest.
+
+--events marks the refusals before a recovery with before_recovery, as the API does. It gives the recovery's
+freeze a lost_since in 1970, because no event has the estimate.`,
 		Example: "  cuvane audit verify --manifest manifest.json --events events.jsonl history.jsonl",
 	}
 	eventsPath := command.Flags().String("events", "", "also write the decoded events to this `file`, if the export is valid")
@@ -131,7 +135,12 @@ func newAuditReplayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "replay ARCHIVE_DIR", Short: "Derive every verdict again from an operator's archived log",
 		Long: `Derive every verdict again from an operator's archived log, and verify the agent's signature on
-each sealed payment. The archive must start at index 1, and shows all businesses of its shards.`,
+each sealed payment. The archive must start at index 1, and shows all businesses of its shards.
+
+A node that was rebuilt or added later lacks the start, so copy the files of several nodes, of any
+operators, into one directory. After a recovery that lost archived entries, move away the earlier files that
+reach the plan's index. If the recovery discarded the only copy of some entries, that shard can never be
+replayed.`,
 	}
 	exportPath := command.Flags().String("export", "", "replay only the shard of this export `file`, and compare the two")
 	acceptsPrefix := command.Flags().Bool("accept-prefix", false, "with --export: succeed even if the archive ends before the export")

@@ -20,7 +20,17 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "export [WALLET]", Short: "Export payments as CSV",
 		Long: `Export payments as CSV, one row each. Text that a spreadsheet would evaluate gets a leading
-apostrophe. With --output, the file appears only when it is complete.`,
+apostrophe. With --output, the file appears only when it is complete.
+
+The columns are:
+
+  created_at, decided_at, day, wallet, request_id, status, amount, asset, chain, payee, description,
+  reason_code, reason, agent, approved_by, business_policy_version, wallet_policy_version, signature,
+  wallet_address, transaction_id, nonce, valid_before, withdrawal_units, payee_wallet
+
+signature is base58 on Solana and hex on Base. transaction_id is set only if the wallet pays the fee, and
+nonce and valid_before only on Base. payee_wallet marks an internal transfer, and stays the last column when
+"cuvane settlement" adds its own.`,
 		Example: "  cuvane export --status signed --since 2030-01-01 --until 2030-02-01 --output january.csv",
 	}
 	return defineExport(command, func(_ *session, export *paymentExport) error {

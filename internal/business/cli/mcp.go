@@ -21,7 +21,13 @@ func newMCPCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "mcp WALLET", Short: "Offer a wallet to a language model, with an agent's key",
 		Long: `Serve the Model Context Protocol on standard input and output, with the tools pay, fetch_paid,
-get_payment and get_budget for one wallet.`,
+get_payment and get_budget for one wallet.
+
+Approvers of a fetch_paid see its method, its URL without the query, and its description. Another request
+under the same ID is a conflict, unless the payment was begun elsewhere without a description. It first
+checks the funds through the chain's RPC server or, with --submit, the relay. If a host abandons the call,
+the purchase continues, and a retry gets its response while this process keeps it: the latest 32 are kept.
+With --output-directory, a binary body or one over 64 KiB goes to a file.`,
 		Example: "  cuvane mcp purchasing --key agent --submit",
 		Args:    requireArguments(1), ValidArgsFunction: completeWallet,
 	}

@@ -25,7 +25,15 @@ one of the readers of each business. Each webhook is delivered at least once, al
   [[endpoint]]
   business = "acme"
   url = "https://hooks.example.com/cuvane"
-  secret = "whsec_..."    # echo "whsec_$(openssl rand -base64 32)"`,
+  secret = "whsec_..."    # echo "whsec_$(openssl rand -base64 32)"
+
+The endpoints share half of the process's file descriptors equally, with at least one connection each, and
+retries use at most half of an endpoint's. A message's timeout of 15 s starts once it has a connection. If
+over 256 messages wait for a retry, the others are sent again once half of those are accepted, or after an
+hour.
+
+After a recovery of the cluster, repeated messages have their previous IDs. The recovery's own events have
+the time of the last surviving entry, and are sent however old that is.`,
 		Example: "  cuvane notify --key reader --config notify.toml",
 		Args:    cobra.NoArgs,
 	}

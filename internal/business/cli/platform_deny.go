@@ -37,6 +37,24 @@ func newDenyPayeesCommand() *cobra.Command {
 // maxReportedOmissions bounds the lines of each reason on standard error. The JSON result has all omissions.
 const maxReportedOmissions = 10
 
+const denialFileHelp = `Every Solana and Base address in a file counts, unless --where or --column excludes it. A table needs
+--column if several columns hold addresses. The command prints the counts and the first omissions with their
+lines, and --json lists all.
+
+It skips:
+  - a word with another chain's valid checksum
+  - an invalid address that is labeled as another chain's or as a transaction
+  - a short ID without an address's label
+  - a long word whose alphabet or length rules out an address, such as a hash
+
+These are errors:
+  - a split, cut, joined, abbreviated, lowercased or commented-out address
+  - a piece of under 22 characters whose cases and digits alternate, if it has a label such as "address"
+    or "wallet", or fills a cell that --column selects
+  - an excluded address in a row that does not fit the header
+  - text in two encodings
+  - for remove, an address inside other text`
+
 type denialResult struct {
 	Count     int                   `json:"count"`
 	Omissions []policyfile.Omission `json:"omissions,omitempty"`
@@ -46,6 +64,7 @@ type denialResult struct {
 func defineDenial(name, summary, outcome string, send func(*session, []api.Address) error) *cobra.Command {
 	selection := policyfile.DenialSelection{IsRemoval: name == "remove"}
 	command := &cobra.Command{Use: name + " [ADDRESS...]", Short: summary, Example: "  cuvane platform deny-payees " + name + " --file sanctions.csv"}
+	command.Long = summary + ".\n\n" + denialFileHelp
 	paths := command.Flags().StringArrayP("file", "f", nil, "a text, CSV, JSON or XML `file` of addresses; repeatable")
 	command.Flags().StringArrayVar(&selection.Columns, "column", nil, "only the file's addresses under this `header`; repeatable")
 	conditions := command.Flags().StringArray("where", nil, "only the file's rows with this `header=value`; repeatable")

@@ -33,9 +33,17 @@ func newProfileSetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "set NAME",
 		Short: "Create a profile, or change some of its settings",
-		Long:  "Create a profile, or change the settings that the flags name. The first profile becomes the default.",
+		Long: `Create a profile, or change the settings that the flags name. The first profile becomes the default.
+
+An environment variable overrides the profile, with two exceptions: $CUVANE_KEY does not replace the
+platform key, and pay, fetch and mcp use $CUVANE_SOLANA_RPC_URL only in place of a server in the profile.
+
+For a key in an HSM or a KMS, pass its public key as --key. --key-command then names a program that signs
+its standard input and prints the 64 bytes. It runs for each call, without a shell.`,
 		Example: `  cuvane profile set dev --dev dev/dev.json --key admin --business acme
-  cuvane profile set production --url https://node1.example --url https://node2.example --cluster-id HEX`,
+  cuvane profile set production --url https://node1.example --url https://node2.example --cluster-id HEX
+  cuvane profile set production --key HEX --key-command ./sign.sh
+  # sign.sh: exec pkcs11-tool --module MODULE --pin env:PIN --id 01 --sign --mechanism EDDSA`,
 		Args: requireArguments(1),
 	}
 	flags := command.Flags()

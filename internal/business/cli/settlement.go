@@ -22,7 +22,18 @@ func newSettlementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "settlement [WALLET]", Short: "Export payments with whether each settled on its chain",
 		Long: `Export payments as CSV, and ask your RPC servers whether each settled, expired or is still open.
-Only finalized blocks count. The exit code is 5 if a server cannot prove the outcome of some payment.`,
+Only finalized blocks count. The exit code is 5 if a server cannot prove the outcome of some payment.
+
+Before it reports "expired" on Solana, the command checks with getBlocks and the block heights that the
+server has every block from an hour before the payment to its expiry. It also checks that the balances of
+the wallet's transactions connect, unless there are over 1,000 and the server has answered for the
+transaction's ID. It then reads the 300 blocks after the blockhash with getBlock: their signatures if the
+wallet paid the fee, and otherwise their whole transactions. Finding the blockhash takes a few hundred
+calls, or one for each block if it is over an hour older than the payment or unknown. Beyond two hours of
+blocks the outcome is "unknown". The payments of a run share these reads.
+
+A Base server needs the blocks from half an hour before the payment on, and must allow eth_getLogs over 500
+blocks. It needs no old state.`,
 		Example: "  cuvane settlement --since 24h --solana-rpc-url URL --base-rpc-url URL --output settled.csv",
 	}
 	urls := addRPCURLFlags(command)

@@ -47,7 +47,14 @@ func newStatementCommand() *cobra.Command {
 The balances and transfers come from finalized blocks of your RPC servers, and the cluster's payments say
 what each transfer was for. If they do not add up, the command names the difference and exits with 2.
 
-It caches what it has read, so repeating an interrupted command resumes it.`,
+It caches what it has read, so repeating an interrupted command resumes it.
+
+You may delete the cache, and a difference empties that month's. Memory grows with the transfers. On Base
+the command makes two calls for each 10,000 blocks and 1,000 wallets, or more if the server limits ranges.
+On Solana it makes one for each transfer, and about two for each wallet.
+
+With --group-by, a payment counts in the group that its wallet had then, and other items in the current one.
+An item's CSV rows sum to its total.`,
 		Example: "  cuvane statement --month 2027-01 --group-by group,payee --csv > january.csv",
 		Args:    cobra.NoArgs,
 	}

@@ -35,7 +35,11 @@ policy allows. The key must be an agent of each source, and one of the business'
 The command stores nothing. Each shortfall gets one top-up, also after a crash and with several instances.
 
 Exit codes with --once: 0 no wallet is left low, 4 a top-up waits for approvers, 5 a wallet is blocked
-or its balance is unknown (repeat the command).`,
+or its balance is unknown (repeat the command).
+
+A wallet's next top-up waits for the finalized block of the previous one. If that never executed, it waits
+for its expiry: 5 minutes on Solana, and 30 on Base. After a refusal it waits for a minute, or for an hour
+after a rejection or cancellation.`,
 		Example: "  cuvane treasury run treasury-solana treasury-base --key treasurer --minimum 5 --target 20",
 		Args:    cobra.MinimumNArgs(1), ValidArgsFunction: completeWallet,
 	}

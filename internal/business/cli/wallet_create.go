@@ -30,7 +30,18 @@ func newWalletCreateCommand() *cobra.Command {
 		Use:   "create ID...",
 		Short: "Create wallets with one policy",
 		Long: `Create wallets with one policy, from a file or from flags. Repeating the command returns the same
-wallets, so it also resumes an interrupted run.`,
+wallets, so it also resumes an interrupted run.
+
+A wallet cannot be deleted, so unless the first row of --ids-file is a header such as "id", pass
+--ids-header to skip it or --ids-header=false to create it.
+
+These exports need flags beside --payees-file, or the matching options in a policy file:
+
+  QuickBooks vendor report, Xero contacts  --payees-accept-all --payees-no-sections
+  QuickBooks vendor list in IIF            --payees-where HIDDEN=N --payees-accept-all
+  NetSuite vendor list                     --payees-column HEADER --payees-where Inactive=No --payees-accept-all
+  Safe address book                        --payees-where chainId=8453 --payees-accept-all
+  Safe CSV Airdrop, with plain addresses   --payees-accept-all`,
 		Example: `  cuvane wallet create purchasing --agent agent --payee ADDRESS --per-payment-limit 500 --daily-cap 1000
   cuvane wallet create --ids-file ids.txt --ids-header=false --file policy.yaml`,
 	}
