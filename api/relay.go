@@ -8,7 +8,19 @@ type RelayWallet struct {
 	Proof    AddressProof `json:"address_proof"`
 }
 
-// PreflightRequest is the body of a relay's POST /v1/preflight and POST /v1/holds.
+// PreflightRequest is the body of a relay's POST /v1/preflight and POST /v1/holds. Errors are problem documents.
+//
+// A preflight checks the wallet's balance, the owner and state of the payee's token account, and the gas budget. It also
+// checks that the relay's RPC server is current and takes its transactions, and that no payment has waited 10 s to be sent.
+// The balance must also cover the wallet's other payments at this relay, except an unchecked one that the chain has rejected
+// three times, if it exceeds the balance or the reason is not a lack of funds. The relay keeps sending such a payment.
+//
+// The relay then holds the amount for 10 s against other checks, also across a restart. Repeat the preflight with RenewsHold
+// every 3 s while you wait for the cluster's answer.
+//
+// POST /v1/holds answers {} if it has extended the hold on the amount, but not on the gas, by 10 s, and 404 if the payment
+// is delivered or the hold has ended. While their process runs, the SDKs call it every 3 s for up to 256 payments that may
+// be signed although their calls have ended.
 type PreflightRequest struct {
 	Wallet    RelayWallet `json:"wallet"`
 	RequestID string      `json:"request_id"`
@@ -33,6 +45,9 @@ type PreflightResult struct {
 }
 
 // DeliveryRequest is the body of a relay's POST /v1/deliveries.
+//
+// Payment is as the cluster returned it. The answer is a [Settlement], within 10 s. Repeat the call while its outcome is
+// open, after any RetryAfterSeconds. Without HonorsRetryAfter, each waiting call occupies a connection.
 type DeliveryRequest struct {
 	Wallet  RelayWallet `json:"wallet"`
 	Payment Payment     `json:"payment"`

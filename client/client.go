@@ -4,6 +4,16 @@
 // and hedges it on other nodes. It accepts a wallet's address only with three operators'
 // signatures, and a [Wallet] accepts a payment's signature only if it verifies under that address.
 //
+// A Client keeps a connection only to the leaders of its businesses. It connects to the other nodes for half a second
+// in each minute of use, to compare their manifests, and for 10 s after a retry. After 32 retries without an answer
+// from a shard, it makes only one every 100 ms for each kind of call, so an outage adds little load.
+//
+// A [Wallet] lets Solana bytes be signed for 10 s, or for 50 slots if the RPC server or relay measures those as
+// shorter. That leaves two thirds of a blockhash's lifetime to send them. On Base it is 35 s, and until 2 s before an
+// authorization ends. With a relay it is at most 8 s. After that it calls the builder again, and Solana bytes that are
+// still the same give an [*InvalidTransactionError], also in a later call of the process. The TypeScript and Python
+// SDKs do the same.
+//
 // An error from a call that changes state is one of these:
 //
 //   - [ErrOutcomeUnknown]: the call may have taken effect. Repeat it with the same arguments.

@@ -17,11 +17,25 @@ Totals need no correction, because a signed or failed event is never superseded:
 
 An entry has a term's totals by day, and its postings: sequences at level 0, and children above. A search descends from the newest tables, 16 to 64 at once. Totals merge at most about 60 tables. Both scan what has no readable table, and cache that summary, so an answer is never partial. A cursor with partial sums would always make progress, but a client that ignored it would be silently wrong. Totals therefore return 503 instead.
 
+A node builds a missing or damaged table after an upgrade, a rebuild or a recovery, and when a query or the daily check finds one.
+
 Events do not store their fee. Expanding and checking the transaction needs the wallet's address and its token accounts, so `DeriveFee` reads the compact form instead. Fuzz tests compare it with `Check`.
 
 ## Time for a query
 
-[The manual](../docs/totals.md#speed-and-cost) has the method. All payments were of one day, so days and levels above 1 ran only in tests. With 4,000 small segments and four levels, `TestWaitsOfQueriesDoNotGrowWithTheSegments` allows a search 8 rounds of reads, and totals one.
+Five nodes on six cores, or on a busy machine, read a loopback bucket that delays each request by 20 ms. One business had 5,000 wallets and agents, and 40,000 payees, on one day. Each figure is the worse of two runs of the Go SDK, just after a restart.
+
+| Query | 166,000 payments | 2.3 million | A month of a billion, extrapolated |
+| --- | ---: | ---: | ---: |
+| One payee's first page, of 4 and 67 payments | 0.27 s | 0.31 s | 1 s |
+| Totals of all 5,000 agents | 0.53 s | 1.0 s | 1.5 s |
+| Totals of all 40,000 payees | 1.1 s | 1.9 s | 3 s |
+
+The extrapolation counts the rounds of reads, which grow with the logarithm of the payments. Totals also take time for each row. A query first summarizes the business's last minute of payments, at 3 µs each: at 8,000 a second, the agents' totals took 2.2 s, from a directory.
+
+With those 40,000 payees, indexes took 47 bytes of the store and 3 µs of each node's CPU for a payment. `BenchmarkIndexing` in `core/history` gives 1 byte with 100 wallets and payees, and 96 if no payee repeats. Such payees add about 40 more for each of three further levels. An idle node indexed 1.3 million payments in 6 s.
+
+All payments were of one day, so days and levels above 1 ran only in tests. With 4,000 small segments and four levels, `TestWaitsOfQueriesDoNotGrowWithTheSegments` allows a search 8 rounds of reads, and totals one.
 
 | Change | Before | After |
 | --- | --- | --- |

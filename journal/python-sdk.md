@@ -54,6 +54,19 @@ httpx imports `sniffio` about 18 times for a request, and no longer installs it.
 
 A model that chooses the ID can invent a new one after a timeout, and pay twice. `create_tools` therefore binds one ID. The tools return errors as results, because a framework's own text for an exception does not say whether money may have moved.
 
+## Measurements
+
+| | Python, sync | Python, async | TypeScript |
+| --- | --- | --- | --- |
+| Solana: client CPU for a lone payment, ms | 2.5–3.4 | 2.3–2.8 | 3.4–3.6 |
+| Solana: its median latency, ms | 3.7–5.6 | 4.1–4.8 | 4.9–5.4 |
+| Solana: payments a second, 256 at once | | 783–838 | 930–1,016 |
+| Base: client CPU for a lone payment, ms | 3.6–4.3 | 3.6–3.8 | 4.8–5.7 |
+| Base: its median latency, ms | 6.7–8.1 | 6.5–7.1 | 6.7–8.4 |
+| Base: payments a second, 256 at once | | 454–524 | 298–320 |
+
+These are three runs of [`benchmark.py`](../sdk/python/tests/benchmark.py), with Python 3.11, Node.js 20 and a fixed blockhash. One client process and five nodes, with their data in memory, shared eight cores of a busy AMD EPYC host. With OpenSSL before 3.2, Python's rate on Base is about half.
+
 ## What limits the rate
 
 One interpreter thread. In a profile of Solana payments, httpx and its libraries took most of the time, and the two Ed25519 operations under a tenth. A process that needs more should be several processes.

@@ -21,6 +21,7 @@ import (
 const resubmitDelay = time.Second
 
 // Client pays sellers from one wallet. It is safe for concurrent use, and its concurrent purchases together stay within the balance.
+// A purchase whose funds another may need waits for that seller's answer.
 type Client struct {
 	Wallet *client.Wallet
 	// HTTPClient sends the requests to sellers. Nil means [http.DefaultClient].

@@ -95,6 +95,8 @@ def create_tools(
     """Returns the tools `pay`, `fetch_paid`, `get_payment` and `get_budget`, which are async for an AsyncWallet.
 
     All of them use `purchase_id`, which the model cannot choose, so together they make at most one payment.
+    Each answers within 50 s with a `status` and a `next_step`. `fetch_paid` finishes a canceled call's purchase, and
+    keeps the paid response for a retry. Only its `https` URLs use a proxy.
 
     Args:
         wallet: The wallet that pays.

@@ -154,6 +154,7 @@ class AsyncWallet:
         that needs approvers raises PendingApprovalError. The default `transport` connects to any address.
 
         If the wallet's `rpc_url`, or else `relay`, shows that the transfer would fail, it raises NoPayableOfferError.
+        That check takes at most 5 s, and the wallet's concurrent purchases share its balance.
         """
         terms = check_id("purchase_id", purchase_id), parse_amount(max_amount), check_description(description)
         self._api.session.check_usable()

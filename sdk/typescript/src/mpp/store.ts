@@ -7,6 +7,9 @@ import { BoundedCache } from "../cache.js";
 /**
  * Keeps the challenges that payments answer, by their nonces. A retry must repeat the challenge of its signed
  * authorization, of which the cluster stores only the hash. A `Map` serves retries within one process.
+ *
+ * Processes that share a wallet also need `claim`. A challenge can be paid once, so a purchase that gets another's asks
+ * the seller again, and throws NoPayableOfferError after 8 such answers.
  */
 export interface ChallengeStore {
   get(nonce: string): string | null | undefined | Promise<string | null | undefined>;

@@ -16,6 +16,14 @@ const PAYMENT_HEADERS = ["Payment-Signature", "X-Payment"];
  * accepts no price above the purchase's `maxAmount`, or above $1 if that is absent. The signal of the
  * request and that of the purchase each end every wait.
  *
+ * An offer may require no extension but `payment-identifier`. On Base it must use EIP-3009, and on Solana it needs a
+ * `feePayer` other than the wallet. It is not payable if the scheme's `rpcUrl`, which is optional on Base, shows too
+ * low a balance within 1.5 s. A process's concurrent calls share that balance.
+ *
+ * After a redirect, the payment goes to the URL that answered 402, and to no other origin. Nothing is paid after a 301
+ * or 302 that turns a POST into a GET. A seller's failure is also an OutcomeUnknownError if the cluster cannot be asked
+ * about earlier calls, as after an abort.
+ *
  * The reference `wrapFetchWithPayment` turns every error of a scheme into a plain Error, which hides an
  * unknown outcome. This function throws the SDK's own errors. Once the seller may hold the payment, a
  * network error or a status of 400 or more is an OutcomeUnknownError, whose `cause` is that error or the Response.
