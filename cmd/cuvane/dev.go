@@ -29,7 +29,12 @@ DIR holds all five key files, so never put real funds in such a cluster. Its fil
   dev.json      the cluster ID, and each node's URL, PID and files, while the cluster runs
   ca.pem        the CA of the API certificates
   platform.key  the platform key
-  operator-N/   the operator's key file, and each node's configuration, log and data`,
+  operator-N/   the operator's key file, and each node's configuration, log and data
+
+For a test on several machines, create the files once with --create-only and --hosts, and copy DIR to each
+machine. The nodes use ports 7400 to 7402. Start each node, and then the mock chain on the first host:
+  cuvane node --config DIR/operator-2/node-1.toml
+  cuvane verifier --listen :7399 --relay-config DIR/relay.toml`,
 		Example: "  cuvane dev --dir dev\n  cuvane dev --dir lab --create-only --hosts a,b,c,d,e",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

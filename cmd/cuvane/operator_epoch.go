@@ -37,7 +37,21 @@ func newEpochApproveCommand() *cobra.Command {
 		Long: `Approve the next key epoch, with the new keys in the public files. An operator without a file keeps its key.
 
 Run it on the machine of a running node, after each of the operator's nodes has the new key file beside
-its key_file. All approvers pass the same files, --replace, --vacate, --platform-key and --abandon-unconfirmed.`,
+its key_file. All approvers pass the same files, --replace, --vacate, --platform-key and --abandon-unconfirmed.
+
+It checks these conditions. The nodes check them again during start, which names what each node lacks.
+Three continuing operators must:
+  1. have a caught-up voter of every shard. Otherwise start the absent nodes, and wait for their rebuilds.
+  2. have confirmed each wallet. Otherwise start the absent operators. --abandon-unconfirmed drops a
+     wallet that never had five holders, once three operators report that they lack its share.
+     Its payments then get 400.
+  3. have all history segments, or all that a departing operator has. Otherwise wait for their copies,
+     which need the departing operator's nodes and history_url. With --offline, copy the objects from
+     another operator. If that operator is gone, or has several nodes while a segment is lost everywhere,
+     --abandon-unconfirmed accepts the loss.
+  4. be able to open each seal whose signature is not recorded. Otherwise run the operators that took part
+     in the seal's epoch, and finish any reconciliation. With --abandon-unconfirmed, such a payment becomes
+     failed with seal_lost, although a client may hold its signature.`,
 		Example: "  cuvane operator epoch approve --config node.toml --key-backup /backup/operator.key.2 operator-*.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, publicFiles []string) (err error) {

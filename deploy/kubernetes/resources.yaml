@@ -1,4 +1,16 @@
 # One node's volumes and services. ReadWriteOncePod keeps a second pod from running on the same data.
+#
+# To create the node, set the images, storage classes and addresses in this directory's files. Build the second image from
+# deploy/Containerfile with `--target maintenance`. Then run:
+#
+#   kubectl create configmap cuvane --from-file node.toml --from-file manifest.json
+#   kubectl create secret tls cuvane-tls --cert api.pem --key api.key
+#   kubectl apply -f resources.yaml -f maintenance.yaml
+#   kubectl wait --for condition=Ready pod/cuvane-maintenance
+#   kubectl cp operator.key cuvane-maintenance:/var/lib/cuvane/keys/operator.key
+#   kubectl exec cuvane-maintenance -- cuvane operator init --config /etc/cuvane/node.toml
+#   (umask 077 && kubectl cp cuvane-maintenance:/var/lib/cuvane/keys/operator.key backup.key)
+#   kubectl delete -f maintenance.yaml && kubectl apply -f node.yaml
 ---
 # An SSD that honors fsync.
 apiVersion: v1

@@ -4,6 +4,22 @@
 // An export is JSON Lines: a header with the head that three operators signed, then each wallet's
 // address with its proof, then each event in the stored form that the hash chain covers. It holds no
 // decoded copy of an event, because a reader might trust a copy that nothing signs.
+//
+//	{"format":"cuvane-audit-v2","cluster_id":"…","business":"acme","head":{"count":3,"hash":"…"},"attestations":[{"operator":1,"signature":"…"}]}
+//	{"wallet":{"id":"travel","address":"…","address_proof":{"path":[],"signatures":[]}}}
+//	{"sequence":1,"record":"<base64 of the stored event>","checksum":"…"}
+//
+// These rules define its values:
+//
+//   - The first hash is the SHA-256 of "cuvane-events-v1\n", the cluster ID's 32 bytes and the business's ID.
+//   - Each next hash is the SHA-256 of the previous hash and the record.
+//   - A checksum is the first 4 bytes, in hex, of the hash after the record. It only locates a change, and v1 lacks it.
+//   - An attestation is an Ed25519 signature, by an operator's identity key, of "cuvane-audit-v1\n", the cluster ID, the count as
+//     8 big-endian bytes, the hash and the business's ID.
+//   - In v3 the header has "chain": {manifest, successors}. Attestations and address proofs are of its newest epoch. Platform keys
+//     and a recovery's freeze are checked in the epoch that their record names.
+//
+// rangeexport.go specifies v4.
 package audit
 
 import (

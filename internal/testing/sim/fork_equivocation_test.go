@@ -213,6 +213,8 @@ func runEquivocation(s *forkScenario) {
 	}
 }
 
+// On a healthy network, a leader sends each replica another entry, pads the fork, lies about its head, and gives an
+// operator's second node the other log.
 // To reproduce a failure: go test ./internal/testing/sim -run TestEquivocatingLeader -first-seed N -fork-seeds 1 -log
 func TestEquivocatingLeaderOpensOneLog(t *testing.T) {
 	slowtest.SkipIfShort(t)

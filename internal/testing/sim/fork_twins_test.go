@@ -188,6 +188,7 @@ func (s *forkScenario) swapSuffix(victims []*node, useFirstSide func(side []*nod
 	return slices.Concat(copies, victims)
 }
 
+// A leader replaces entries that it has committed elsewhere, to spend a cap again or to undo a freeze.
 func TestSwappedSuffixOpensNothing(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

@@ -4,6 +4,15 @@
 // A world holds the nodes, the clients and two checkers: package history judges what clients see, and
 // a monitor judges every peer message and every applied log entry. The first broken rule ends the run.
 // A seed determines the cluster's shape, the workload, the faults and the order of all events.
+//
+// Each family of random tests has its own flag for the number of seeds, which `go test ./internal/testing/sim -args -h` lists.
+// These arguments of go test start long runs, with -timeout 0:
+//
+//	-run 'TestRandomFaults$' -seeds 10000
+//	-run OnBase -base-seeds 100
+//	-run 'WithArchiving|TestRandom(Link|Rollbacks)' -archive-seeds 1000 -focused-seeds 1000
+//	-run 'TestEquivocating|TestTwinNodes|TestForkedRound' -fork-seeds 1000
+//	-run 'TestRandom(.*Direct|False|Dishonest|Commands)' -direct-seeds 1000
 package sim
 
 import (

@@ -22,7 +22,7 @@ const (
 type runMetadata struct {
 	Number                  uint64
 	RecordCount, FilterSize int64
-	// PageCount is zero for a run of store format 2 or 3, which has plain records and no fences.
+	// PageCount is zero for a run of store format 2 or 3, which has plain records and no fences. A background merge rewrites it.
 	PageCount                     int64
 	FenceChecksum, FilterChecksum uint32
 	// PagesChecksum covers the checksums of all pages, so it tells runs with equal sizes and fences apart. Released runs have zero.

@@ -1,5 +1,9 @@
 // Command driver runs a schedule of the black-box check on one machine. It starts a cluster, applies the
 // schedule's faults, and runs the recorders and the checker as separate programs, which share no code with it.
+//
+// Its faults differ from those between machines. A partition holds data back until the heal, and a one-way partition does not
+// stall the other direction. A lost packet is a delay of 200 ms. A power loss tears no sector. With --write-caches, which
+// flushes.json needs, it also drops a random half of the completed writes that were not flushed.
 package main
 
 import (
