@@ -36,6 +36,30 @@ Five nodes with 256 shards on six cores, 35 to 45 s after the start, beside othe
 
 The rest is the nodes' own ticks, the probe for stalls every 4 ms, and the statuses.
 
+## On a quiet machine
+
+Each cluster had six cores of an AMD EPYC, or eight for the failovers of 1,024 shards. 70 s after the start, 256 shards took 0.42 and 0.51 cores in two runs,
+and 1,024 took 0.88. Probing for stalls every 20 ms gave 0.40 beside the 0.51, but would miss short stalls, so it stays.
+
+Each failover is a single run. The figure is the longest of 6 to 19 payments that were sent to the node's shards just after its fault, in ms.
+
+| Shards | Round trip, ms | State | First payment, p50 | Kill | Pause | Partition |
+| ---: | ---: | --- | ---: | ---: | ---: | ---: |
+| 256 | 0 | Sleeping | 6.3 | 183 | 423 | 442 |
+| 256 | 0 | Active | 7.2 | 184 | 424 | 425 |
+| 256 | 0 | c8d825a9 | 7.3 | 119 | 421 | 482 |
+| 256 | 30 | Sleeping | 51 | 351 | 462 | 486 |
+| 256 | 30 | Active | 52 | 349 | 499 | 483 |
+| 256 | 30 | c8d825a9 | 102 | 298 | 546 | 509 |
+| 1,024 | 30 | Sleeping | 54 | 552 | 542 | 485 |
+| 1,024 | 30 | Active | 55 | 474 | 507 | 555 |
+
+In the rows "Active", only the 30 shards with payments were awake.
+
+Sleep saves nothing while each shard gets a call every 3 s. `peak.json` passed with 256 shards on 12 cores, with a p99 of 69 ms, against 12 ms in a third of
+the time with 32. With 1,024 shards on 10 cores it saturated them: 11,105 changes of leader, and waits of 2.4 s. Each run of the archiver wakes every shard,
+so a `log_retention` under 24 s prevents sleep.
+
 ## A wrong guess
 
 One seed of `sim.TestLeaderWithABadLinkDelaysNoPaymentBeyondTheLimit` failed. In that scenario the first payment wakes the shard just as the
