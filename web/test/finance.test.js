@@ -26,6 +26,20 @@ async function checkLayout(name) {
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), page.viewportSize()?.width, `${name} scrolls sideways`);
 }
 
+/**
+ * @param {string} wallet
+ * @param {string} amount
+ * @returns {Promise<string>} The text of the dialog, or of the form's error, on a newly loaded page.
+ */
+async function reviewWithdrawal(wallet, amount) {
+  await loadPage(`#policy?wallet=${wallet}`);
+  await clickButton("Withdraw");
+  await page.getByLabel("Withdraw to address").fill(PAYEE);
+  await page.getByLabel("Amount", { exact: true }).fill(amount);
+  await clickButton("Review withdrawal");
+  return page.locator("dialog, form .notice").innerText();
+}
+
 for (const [device, size, expectedTotal] of /** @type {const} */ ([["desktop", DESKTOP_SIZE, "$150.00"], ["phone", PHONE_SIZE, "$300.00"]])) {
   test(`on a ${device}, an admin creates a wallet in a group, sees its balance, and finds the month's largest payee`, async (context) => {
     await page.setViewportSize(size);
@@ -162,6 +176,64 @@ test("a frozen wallet shows no agent's remaining amount", async () => {
   assert.equal(await page.getByText("left under the agent daily cap").count(), 0);
 });
 
+test("a duplicate of an authorized withdrawal is signed only if the admin asks for a second one", async () => {
+  createWallets("duplicates", "1");
+  fixture.run("wallet fund duplicates 100");
+  const duplicateBox = page.getByLabel("Withdraw this amount a second time");
+  await reviewWithdrawal("duplicates", "7");
+  await clickButton("Sign");
+  await page.getByText("The withdrawal has settled.").waitFor();
+  assert.match(await reviewWithdrawal("duplicates", "7.00"), /^An equal withdrawal, console-\S+, was authorized/);
+  await duplicateBox.check();
+  await page.getByLabel("Amount", { exact: true }).fill("$ 7");
+  await clickButton("Review withdrawal");
+  await duplicateBox.waitFor();
+  assert.equal(await duplicateBox.isChecked(), false);
+  await duplicateBox.check();
+  await clickButton("Review withdrawal");
+  await clickButton("Sign");
+  await page.getByText("The withdrawal has settled.").waitFor();
+  assert.equal(readBalance("duplicates"), "86.000000");
+
+  await reviewWithdrawal("duplicates", "8");
+  fixture.run(`withdraw duplicates other --to ${PAYEE} --amount 8 --yes`);
+  await clickButton("Sign");
+  await page.getByText("This attempt had no effect. An equal withdrawal, other, was authorized").waitFor();
+  assert.equal(readBalance("duplicates"), "78.000000");
+});
+
+test("Send does not advise a retry of a withdrawal that a freeze has canceled", async () => {
+  await reviewWithdrawal("duplicates", "6");
+  await page.route("**/send?*", (route) => {
+    fixture.run("freeze duplicates --key second-admin");
+    return route.continue();
+  }, { times: 1 });
+  await clickButton("Sign");
+  assert.match(await page.locator("dialog .notice.bad").innerText(), /^This key is no admin's, or a freeze/);
+  assert.equal(await page.getByRole("button", { name: "Sign", exact: true }).isVisible(), false);
+  assert.equal(readBalance("duplicates"), "78.000000");
+});
+
+test("on a phone, no amount of the charts has a line break", async (context) => {
+  await page.setViewportSize(PHONE_SIZE);
+  context.after(() => Promise.all([page.setViewportSize(DESKTOP_SIZE), page.unrouteAll()]));
+  await page.route("**/api/spending?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    for (const item of json.items) item.purchases.amount = "1234567.890123";
+    await route.fulfill({ json });
+  });
+  await loadPage("#spending");
+  await page.getByText("Loading…").first().waitFor({ state: "detached" });
+  await findChart("By wallet").waitFor();
+  const lineCounts = await page.locator(".sums .figure, .ranking td:last-child strong").evaluateAll((elements) => elements.map((element) => {
+    const range = document.createRange();
+    range.selectNodeContents(element);
+    return range.getClientRects().length;
+  }));
+  assert.deepEqual([...new Set(lineCounts)], [1]);
+  await checkLayout("phone-large-amounts");
+});
+
 test("on Base, a delayed withdrawal from a new wallet is signed again and sent", async () => {
   await loadPage("#new-wallet");
   await page.getByLabel("Wallet ID").fill("on-base");
@@ -188,6 +260,12 @@ test("on Base, a delayed withdrawal from a new wallet is signed again and sent",
   await clickButton("Send now");
   await page.getByText("The withdrawal has settled.").waitFor();
   assert.equal(readBalance("on-base"), "6.000000");
+});
+
+test("a duplicate of a pending withdrawal is rejected, and one from another wallet is not", async () => {
+  fixture.run(`withdraw duplicates delayed --to ${PAYEE} --amount 9 --yes`, EXIT_PENDING);
+  assert.match(await reviewWithdrawal("duplicates", "9"), /^An equal withdrawal, delayed, is pending/);
+  assert.match(await reviewWithdrawal("phone", "9"), /Withdraw 9 USDC from wallet phone/);
 });
 
 test("Manage shows a suspension, which only the platform can end, and a cancellation names no raw key", async () => {

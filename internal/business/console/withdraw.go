@@ -3,7 +3,9 @@ package console
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/cuvane/cuvane/api"
 	"github.com/cuvane/cuvane/internal/business/cli/display"
@@ -32,6 +34,8 @@ func (c *caller) draftWithdrawal(request *http.Request) (*draft, error) {
 		Asset       string      `json:"asset"`
 		Amount      string      `json:"amount"`
 		Description string      `json:"description"`
+
+		AllowsDuplicate bool `json:"allows_duplicate"`
 	}
 	if err := decodeBody(request, &form); err != nil {
 		return nil, err
@@ -52,7 +56,39 @@ func (c *caller) draftWithdrawal(request *http.Request) (*draft, error) {
 	}
 	change := &api.Change{Kind: api.ChangeWithdrawal, Wallet: form.Wallet, RequestID: form.RequestID, Withdrawal: withdrawal}
 	change.ID = record.ComputeChangeID(c.Business, change)
-	return &draft{change: change, freezeCount: &wallet.FreezeCount}, nil
+	if !form.AllowsDuplicate {
+		err = c.rejectDuplicateWithdrawal(request.Context(), change)
+	}
+	return &draft{change: change, freezeCount: &wallet.FreezeCount}, err
+}
+
+// rejectDuplicateWithdrawal returns a problem if the same transfer is pending, or was authorized within api.WithdrawalLifetime,
+// under another request ID. The page loses its request ID at a reload, so a retry would otherwise be a second withdrawal.
+func (c *caller) rejectDuplicateWithdrawal(ctx context.Context, change *api.Change) error {
+	isDuplicate := func(other *api.Change) bool {
+		a, b := change.Withdrawal, other.Withdrawal
+		return b != nil && other.Wallet == change.Wallet && other.RequestID != change.RequestID && a.Asset == b.Asset && a.Payee == b.Payee && a.Units == b.Units
+	}
+	newProblem := func(other *api.Change, state string) error {
+		detail := fmt.Sprintf("An equal withdrawal, %s, %s. Check or continue it under Policy changes.", other.RequestID, state)
+		return &api.Problem{Status: http.StatusConflict, Code: "duplicate_withdrawal", Detail: detail}
+	}
+	// In this order, a change that gets its quorum between the two reads is in at least one.
+	for other, err := range c.Client.ListChanges(c.Business).All(ctx) {
+		if err != nil {
+			return err
+		} else if isDuplicate(&other) {
+			return newProblem(&other, "is pending")
+		}
+	}
+	for other, err := range c.Client.ListHistoryOfKind(c.Business, api.ChangeWithdrawal).All(ctx) {
+		if err != nil || time.Since(other.Time) > api.WithdrawalLifetime {
+			return err
+		} else if isDuplicate(&other) {
+			return newProblem(&other, "was authorized in the last 24 hours")
+		}
+	}
+	return nil
 }
 
 // sendWithdrawal takes the ID of an authorization, which fixes the payee and the quantity.

@@ -69,7 +69,7 @@ function createSums(days, budget, month) {
     createElement("p", "figure", formatMicrodollars(days.reduce((sum, day) => sum + parseAmount(day[kind].amount), 0n))), ...children);
   const capUse = budget.monthly_cap && budget.day.startsWith(month)
     ? [createElement("p", "muted small", `${formatDollars(budget.signed_in_month)} of the monthly cap of ${formatDollars(budget.monthly_cap)} is used`), createBar(selectMonth(budget))] : [];
-  return createElement("div", "grid sums", createSum("Purchases", "purchases", ...capUse),
+  return createElement("div", "sums", createSum("Purchases", "purchases", ...capUse),
     createSum("Internal transfers", "internal_transfers"), createSum("USDC withdrawn", "withdrawals"),
     days.some(({ failed }) => failed.count > 0) ? createSum("Failed, and may have been paid", "failed") : "");
 }
