@@ -173,6 +173,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The limits of c8d825a9 on many machines](limits-on-many-machines.md)
 - [Where the time goes after early shares](time-after-early-shares.md)
 - [Direct rounds, the planner and admission on many machines](waits-on-many-machines.md)
+- [Less CPU and fewer bytes, in small steps](cpu-in-small-steps.md)
 
 ## SDKs and tools
 

@@ -45,9 +45,10 @@ Each version ran once at 500 million, the earlier one with a budget of 5.1. 5.17
 A first planner left out the allocator's rounding, and used 5.20 bits of a budget of 5.1. At 50 million keys a cold lookup took 8 to 19 µs instead of 131 to 227, on a busy disk.
 No whole cluster was measured with these filters. Their cost is CPU: at a pace of 40% on a quarter of the cores, the filters of 500 million keys took about three minutes on a busy machine.
 
-## Not built: each wallet's highest ID
+## Reverted: each wallet's highest ID
 
-An ID above its wallet's highest one is new, and would need no filter. It was left out for these reasons:
+An ID above its wallet's highest one is new, and would need no filter. 2974e23c8 keeps that ID in the ledger, and ascending IDs then took no index reads.
+It failed `TestCollidingRequestKeyNeverReturnsTheOtherPayment`: two IDs with one key, which take 2^64 work to find, wrote that key twice, and replicas could then disagree. Only the lookup detects a collision. These objections stand too:
 
 - As local state it proves nothing after a rebuild or a move, because the index holds only hashes. Deriving it again would read all segments.
 - As ledger state it needs a rule of its own, covers no wallet of an earlier release, and adds a write for each wallet with such IDs. A stale copy in the preparer's cache would give a second signature.

@@ -47,6 +47,19 @@ Packing copied 330 KB three times for each use, and saved nothing. The runs also
 
 Where the lists do not fit, a miss reads and decodes the whole policy, in about 0.5 ms on each node. Sorted pages on disk would remove that, but they change the state that replicas compare, and every user of a policy's payees. Not built.
 
+## The saturated rate
+
+A million wallets sign 0.55 to 0.69 of the rate of 40,000, at 746 against 525 µs a payment. Those runs also had 30,000 against 1,200 businesses. The target of 0.9 is missed.
+
+A profile with IFMA, two cores and 3 GiB for each node, 240,000 uniform wallets of 7,200 businesses and 15,000 payments a second took 526 µs. `sustained` took 375 at 22,000 a second. These parts grow with the wallets:
+
+| Part | µs a payment |
+| --- | ---: |
+| Packing and unpacking wallets | 40 |
+| Deriving token accounts that no cache holds | 25 |
+| Further flushes and compactions | 14 |
+| Planning segments | 12 |
+
 ## An independent test
 
 All runs but the last were on a machine with a load of 100 to 400, so their CPU times mean more than their latencies.
@@ -64,5 +77,5 @@ All runs but the last were on a machine with a load of 100 to 400, so their CPU 
 
 So single wallets miss the aim of costing about the same: a start takes nearly four times the CPU. An empty node verified them in 50 s before it was ready.
 
-**The saturated rate of a million wallets is still unknown.** On idle machines with three cores for each node, 40,000 uniform wallets signed 26,900, 33,400 and 34,000 a second, and no payment failed in a restart of all five.
+This test did not find the saturated rate of a million wallets. On idle machines with three cores for each node, 40,000 uniform wallets signed 26,900, 33,400 and 34,000 a second, and no payment failed in a restart of all five.
 The first of these runs had 109 violations of P5. All three runs with a million reached the test's timeout of 200 s, which was too short.
