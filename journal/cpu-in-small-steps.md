@@ -1,17 +1,17 @@
 # Less CPU and fewer bytes, in small steps
 
 The targets against c8d825a9 were 0.65 of its CPU for a Solana payment, twice its rate at a p99 of 100 ms, half of its disk writes, and 1.5 times its rate of single HTTP calls. **All are missed.**
-Under load the median fell by a third or more, Base's p99 fell, and the disk writes fell by 18%. The CPU at a fixed rate did not fall.
+Below saturation the median fell by a quarter to a half, Base's p99 fell, saturation rose by a tenth, and the disk writes fell by 18%. The CPU at a fixed rate did not fall.
 
 ## Against c8d825a9
 
-One 32-core EPYC virtual machine without IFMA, with five cores for each node. The builds alternated, and several values are several runs, in order. The new build is 8e4580c10 for `sustained`, and 62c01c14a otherwise. It has all changes since the release, not only those below.
+One 32-core EPYC virtual machine without IFMA, with five cores for each node. The builds alternated, and several values are several runs, in order. The new build is 8e4580c10 in the first table's `sustained`, and 62c01c14a otherwise. It has all changes since the release, not only those below.
 
 ```sh
 cuvane-bench run workloads/NAME.json --transport stream --clients 32 --node-cores 5 --rate R --seconds S --node-binary BUILD/cuvane
 ```
 
-**The host was busy.** Its cores waited 259, 103 and 66 s in the release's runs of `sustained` and 253, 47 and 16 s in the new build's, which favours the new build. In the other runs they waited 30, 75 and 145 s against 101, 38 and 66.
+**The host was busy at first.** Its cores waited 259, 103 and 66 s in the release's runs of `sustained` and 253, 47 and 16 s in the new build's, which favours the new build. In the other runs they waited 30, 75 and 145 s against 101, 38 and 66.
 
 | Workload, rate, seconds | | c8d825a9 | New |
 | --- | --- | --- | --- |
@@ -29,6 +29,17 @@ cuvane-bench run workloads/NAME.json --transport stream --clients 32 --node-core
 | `one-business`, 24,000, 10 | p50, ms | 46, 42, 209 | 42, 26, 39 |
 | | p99, ms | 160, 142, 566 | 146, 138, 140 |
 | | CPU for a payment, µs | 539, 536, 563 | 568, 571, 572 |
+
+Later the host was quiet: its cores waited 18, 2 and 1 s against 1 s in each run.
+
+| `sustained`: rate, seconds | | c8d825a9 | New |
+| --- | --- | --- | --- |
+| 56,000, 8 | Signed a second | 40,556, 45,434, 48,045 | 47,987, 50,098, 50,614 |
+| | Violations of P5 | 107, 0, 0 | None |
+| | CPU for a payment, µs | 518, 491, 475 | 477, 458, 454 |
+| 25,000, 10, `--transport http1` | p50, ms | 35, 26, 25 | 18, 18, 19 |
+| | p99, ms | 181, 87, 60 | 68, 76, 74 |
+| | CPU for a payment, µs | 769, 735, 727 | 763, 769, 778 |
 
 With IFMA and two cores for each node, `sustained` at 20,000 a second for 25, 25, 25 and 20 s keeps the cores 80% busy. **There the p99 is worse in all four pairs.** Its worst seconds are those of collections, which mark for 240 to 280 ms. The cause of the difference was not found.
 
@@ -99,7 +110,7 @@ In a run of 90 s, evictions and indexes add 25 µs. Base takes 841 µs at 10,000
 
 ## What stands in the way
 
-- **Curve arithmetic** takes 290 of 600 µs without IFMA. That is the limit unless a verification is dropped, and 0.65 of the release would leave 90 µs for the other 310. No other part exceeds a fifth.
+- **Curve arithmetic** takes 290 of 600 µs without IFMA. That is the limit unless a verification is dropped, and 0.65 of the release would leave 90 µs for the other 310. The largest other part, the shards' passes, is a fifth with IFMA.
 - **Collections set the p99.** A payment allocates 22 KB on five nodes, of which no site has a third, and one collection marks for about 110 ms of CPU.
 - **Blocks shrink when cores are free,** so saved CPU becomes latency: the new build made 52,000 syncs where the release made 23,000.
 - **Disk writes** are 1.8 times the growth of `data_dir`. Only the entries were shortened.
