@@ -187,7 +187,7 @@ func TestPaymentsThatTakeOverASecondAreNotShedBesideIdleCPUs(t *testing.T) {
 func TestBaseWindowsOfAllLeadersFitOneSigner(t *testing.T) {
 	base := &newModel(1, 0).classes[2]
 	for range 500 {
-		for range base.getWindowSize() / 10 {
+		for range min(base.getWindowSize(), dkls.MaxOpenMembers) / 10 {
 			base.window.recordCompletion(200 * time.Millisecond)
 		}
 		base.window.resize(time.Millisecond)
