@@ -17,13 +17,14 @@ Shared 8-core AMD EPYC virtual machines with a tunnelled network, round trips of
 *Steal* is the range over the nodes. Each run has a new cluster, three to seven generators with `--transport stream --clients 16`, and a checked history. No run broke P1 to P4.
 For 30 ms, each node delays all that it sends by 14 ms, so a client's round trip is 16 ms.
 
-Four properties of these machines change the figures:
+Five properties of these machines change the figures:
 
 | Property | Effect |
 | --- | --- |
 | **The hosts' other guests** | One build had a median of 35 ms at 60,000 a second with 1% of steal, and saturated near 95,000. An hour earlier, with up to 18%, it had 65 ms and 75,000. **Single runs a few minutes apart cannot show a gain of 15%.** |
 | A node gets at most 5.9 of its 8 cores | The tunnel takes 0.5. One core stays idle even in an overload, while the node's threads wait 2 s a second on run queues. The guest kernel is set to pack threads onto few cores, which is the likely cause. |
 | The data volume is a loop device | A sync took 5.5 ms there and 1.4 on the root disk, and the median at 60,000 a second was 122 ms against 65. **All other runs here use the root disk.** [The earlier entry](limits-on-many-machines.md) probably did not, so part of its "waits" were that device. |
+| The root disk is 91% full | The nodes evicted history at once, until the last series set `min_free_percent = 2`. The effect was not separated. |
 | TCP uses BBR | See [Between regions](#between-regions). |
 
 ## One payment through every queue
@@ -57,6 +58,7 @@ and write barriers take about 0.6 more. That leaves 3.1 cores for a load of 4.9,
 | Direct rounds in one city | At 65,000 a second the medians were 37, 40 and 45 ms against 41 and 40. But 2 to 3% of the rounds are closed, mostly in collections. At 95,000, two of three runs shed, against none of two. On Base at 45,000, the seconds' p99 was 93 to 355 against 88 to 206. |
 | 8,192 nonces for each signer instead of 2,048 | No difference |
 | `GOGC=4000` on machines that had never used 13 GB | **A collapse at 65,000 a second, with waits of 16 s.** New pages took a further 1.2 cores, or about 3 s a gigabyte. Clients' queues and hedges did the rest. |
+| A heap that may double at each collection, instead of growing by a quarter | Over 120 s at 65,000 a second, a p99 of 196 ms against 242, with steal of up to 35% in both. Without any bound, 124 against 98. Neither is a result. |
 | A window that keeps the peak rate of the last second | Three survivors signed no more, and it failed `TestWindowRecoversFromABurstOfRetries`. |
 | New calls queue for at most 1.2 s | In the model a flood's late 429s fell from about 430 to 25 at a latency of 10 ms, and by a tenth at 110. It is a further term that does not remove the cause. At 1.1 s, cold starts shed. |
 
@@ -66,6 +68,8 @@ and write barriers take about 0.6 more. That leaves 3.1 cores for a load of 4.9,
 | --- | --- | --- |
 | The kind of round follows the distance | A peer's round trip follows the lowest recent samples, and under a lasting load all of those have waited. From about 50,000 a second it exceeded 6 ms in one city. The distance now subtracts both ends' queueing, down to the connection's lowest sample. | That of ordinary rounds in the table above |
 | A node's delay excludes its own load | The planner used the same round trip. And a saturated node here "loses" 30% of its cores, which counted as 10 ms of delay. So a busy 0.4 s moved all of a node's shards to its equals. The tolerated loss is now 36%. | Twenty nodes at 60,000 to 200,000 a second: 22 changes of leader instead of 63, in one pair of runs |
+| Steal beyond 12% is a delay | That tolerance hid a node with 20 to 30% of steal, which then kept its shards. The node now reads the steal from `/proc/stat`. | At 45,000 a second, a p99 of 117 and 146 ms against 166 and 258, and 14 and 18 changes of leader against 26 and 44. **The runs without it also had more steal,** 12 and 16% on average against 6 and 9. |
+| Base's window is at most a third of a signer's open members, which are now 8,192 | At twice the saturation rate, windows reached 19,000, and signers abstained beyond their 4,096 members. That left cores idle, so the windows grew further. | Offered 112,000 a second: 53,000 signed, no abstention and 869 waits over 2 s. Without it, 31,000 and about 33,000, with 15,772 and 23,660 such waits. A third of 4,096 signed 52,000 with no late call, on quieter hosts, but by estimate three survivors at 30 ms would reach only 24,000. |
 | A work queue's turn ends after eight batches for each core | A returning replica prepared all its entries in one turn, while its peers' fork checks waited for its shards. | Two nodes of one core return after 18 s, at 5,000 a second on one machine. The longest wait was 716, 785 and 805 ms, against 972, 850 and 927. The slow seconds lasted longer in two of the three pairs. |
 
 A returning node of one core still answers a fork check only after about 0.4 s. By reading, each of its 32 shards applies 256 KiB in a pass, and an answer needs a whole cycle of those.
@@ -82,3 +86,59 @@ About every 10 s, BBR [cuts a connection's window to four packets](bugs/election
 
 The runs with BBR also had more steal, up to 9% against 5%. The node does not choose the algorithm, because BBR is the better one on a link that loses packets, and an unprivileged process often may not choose CUBIC.
 The manual recommends it instead. The tables below use CUBIC.
+
+With the round trips of `regions.json`, 10 to 40 ms, and 30,000 Solana payments a second, the median was 67 ms and the p99 132, at 5 to 17% of steal. c8d825a9 had 116 and 187, at 11 to 37%.
+Base at 10,000 had 93 and 276, while two nodes lost half of their CPU to the host, and led nothing.
+
+## Faults
+
+Two nodes fail for 8 s. Saturation was taken as 78,000 a second in the first series, and as about 92,000 in the others. **Each row is one run.** The second and third have the planner's first change, but not that for steal.
+
+| Fault and rate | Steal, % | Longest wait, s | Over 2 s | Shed | 99% of the 429s, ms | Most changes of a shard's leader |
+| --- | --- | ---: | ---: | ---: | ---: | ---: |
+| **99571bb8** | | | | | | |
+| Kill at 39,000 | 0 to 15 | 0.75 | 0 | 0 | | |
+| Pause at 39,000 | 0 to 6 | 0.98 | 0 | 0 | | |
+| Kill at 70,200 | 0 to 4 | 1.5 | 0 | 166,145 | **321** | |
+| **8e4580c1** | | | | | | |
+| Kill at 47,000 | 0 to 16 | **1.4**† | 0 | **5,155** | 983 | 2 |
+| Pause at 47,000 | 0 to 17 | **1.2** | 0 | **1,746** | 117 | 2 |
+| Kill at 84,600 | 0 to 4 | **2.2**† | **19** | 344,514 | **921** | **3** |
+| No fault, but 188,000 for 8 s | 0 to 27 | **3.8**† | **45,749** | 698,120 | **1,924** | 3 |
+| **f1139c19 at 30 ms, with BBR** | | | | | | |
+| Kill at 45,000 | 0 to 1 | 0.97 | 0 | **846** | 51 | |
+| Pause at 45,000 | 0 to 1 | **1.16** | 0 | 0 | | |
+| Base, pause at 25,000, with 0.5 s of stock | 0 to 1 | **8.6** | **6,988** | 197,998 | 1,814 | |
+
+† A generator lagged by 0.3 s, or by 0.85 s in the overload. That one generator had 43,996 of the late calls, and the two with the least lag 18 and 307.
+
+- **Three survivors sign 68,000 a second between collections, and 57,000 on average,** which misses the target of 90%. Each collection stalls all three, and then shrinks their windows for half a second.
+- **An overload keeps its rate:** about 98,000 a second of 188,000, and the p99 was normal after 3 s. In a run without generator lag, at 156,000, 0.5% of the 429s came from the queue, and 79 calls took up to 2.05 s. All began in the first second, when a burst may queue for 1.4 s.
+- **The Base run** had 2,000 payments in each leader's log when the stock ended. 62c01c14 lowers the window ahead of that.
+- **One node at half of its CPU** led nothing within a second. The median of the seconds' p99 rose from 50 to 84 ms, and in a noisier run from 75 to 140, with one wait of 1.05 s. The target was a rise by half.
+- **Ten steady minutes** at 35,000 a second had a p99 of 87 ms, moved no replica, and shed 8 calls. Leaders changed **92** times, 8 of them in the last third, while one node had 25% of steal and another's rose from 6 to 29%. That was before steal counted as a delay.
+- **A new virtual machine** held 65,000 a second for two minutes while its heap grew to 8.9 GB. Nothing was shed, and the longest wait was 0.99 s.
+
+Partitions, rebuilds, drains, power losses, replacements and forwarded calls were **not measured** here.
+
+## Twenty machines
+
+`scale-out.json` with 64 shards, 12 s at each rate, and the planner's first change. The five ran `sustained.json` on five of the same machines. Load is continuous, so the table gives single requests and each machine's own p99.
+
+| Offered a second | Five: 35,000 | 65,000 | Twenty: 60,000 | 120,000 | 160,000 | 200,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Median, ms, against a limit of 9 | 41 | 173 | 27 | 52 | 90 | 126 |
+| The seconds' p99: best / median / worst | 55 / 111 / 170 | 240 / 406 / 649 | 53 / 69 / 88 | 109 / 307 / 1,044 | 231 / 309 / 360 | 267 / 655 / 1,246 |
+| Machines' own p99: best / worst | 74 / 129 | 330 / 878 | 32 / 73 | 84 / 1,852 | 148 / 317 | 219 / 1,344 |
+| Shed, % | 0 | 0.4 | 0 | 0.3 | 0 | 0.2 |
+| Cores, %: programs / kernel / idle | 52 / 22 / 24 | 72 / 18 / 8 | 36 / 24 / 34 | 46 / 24 / 24 | 54 / 23 / 19 | 61 / 21 / 15 |
+| Steal, %: mean / worst | 2 / 9 | 2 / 3 | 6 / 27 | 5 / 48 | 5 / 31 | 4 / 19 |
+| CPU for a payment, µs | 667 | 465 | 1,202 | 738 | 616 | 532 |
+| Changes of leader | 0 | 0 | 0 | 8 | 5 | 9 |
+
+No replica moved. Offered 240,000 in an earlier run, the twenty signed about 208,000, and 3,866 calls took over 2 s while a generator lagged by 0.7 s.
+
+**Twenty machines saturate at three times the rate of five, but keep 100 ms only to about twice.** Two things stand in the way:
+
+1. **Collections.** A node with 250,000 wallets has a live heap of 1 GB, and marks it for 70 to 430 ms every 6 to 9 s. The heap extends only with spare capacity, which every collection of a peer takes away, so that interval did not grow within a minute.
+2. **The worst host.** Among twenty, some machine always had 19 to 48% of steal, and it usually had the worst p99.
