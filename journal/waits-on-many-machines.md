@@ -92,7 +92,7 @@ Base at 10,000 had 93 and 276, while two nodes lost half of their CPU to the hos
 
 ## Faults
 
-Two nodes fail for 8 s. Saturation was taken as 78,000 a second in the first series, and as about 92,000 in the others. **Each row is one run.** The second and third have the planner's first change, but not that for steal.
+Two nodes fail for 8 s. Saturation was taken as 78,000 a second in the first series, and as about 92,000 in the others. **Each row is one run.** The second has the planner's first change, but not that for steal.
 
 | Fault and rate | Steal, % | Longest wait, s | Over 2 s | Shed | 99% of the 429s, ms | Most changes of a shard's leader |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |
