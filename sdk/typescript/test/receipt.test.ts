@@ -116,6 +116,8 @@ test("an earlier payment's signature is not accepted for another request ID", as
   await expect((options) => admin.getPayment(business, wallet.id, "order", options));
 });
 
+const OFFSETS = [{ counter: "wallet", amount: "1" } as const];
+
 function isLostOutcome(error: unknown): boolean {
   return error instanceof FailedError && error.payment.reason?.code === "outcome_unknown";
 }
@@ -123,7 +125,7 @@ function isLostOutcome(error: unknown): boolean {
 test("a refusal from before a recovery has a failure's receipt, and an unknown outcome", async (context) => {
   const { admin, business, wallet, proxies } = await createProxiedFixture(context);
   const policy = await admin.freezeBusiness(business);
-  const line = { wallet: wallet.id, request_id: "order", payee: REFUSED_INTENT.payee, amount: "1" };
+  const line = { wallet: wallet.id, request_id: "order", payee: REFUSED_INTENT.payee, amount: "1", offsets: OFFSETS };
   await admin.reconcile(
     business,
     { policy_version: policy.version, payments: [line] },
@@ -140,7 +142,9 @@ test("a refusal from before a recovery has a failure's receipt, and an unknown o
 test("a request ID that a reconciliation lists is a failure with an unknown outcome", async () => {
   const { admin, business, wallet } = await createFixture(cluster, "solana");
   const policy = await admin.freezeBusiness(business);
-  const payments = [{ wallet: wallet.id, request_id: "order", payee: INTENT.payee, amount: "1", fee: 5000 }];
+  const payments = [
+    { wallet: wallet.id, request_id: "order", payee: INTENT.payee, amount: "1", fee: 5000, offsets: OFFSETS },
+  ];
   const list = { policy_version: policy.version, payments };
   await assert.rejects(admin.reconcile(business, list), /lacks payload_hash/);
   assert.match((await admin.reconcile(business, list, { allowMissingTransactions: true })).id, /^[0-9a-f]{64}$/);
