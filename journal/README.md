@@ -23,6 +23,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A review of the cryptography of direct rounds and of the pool on disk](cryptographic-review.md)
 - [A review of direct rounds under crashes and recoveries](crash-review.md)
 - [A record of direct rounds under faults](direct-rounds-record.md)
+- [A record of sleeping shards, short seals and late sums](record-of-sleep-and-short-seals.md)
 - [Making a fork open nothing](fork-protection.md)
 - [Receipts and signed objections](receipts.md)
 - [False reports of a payment's outcome](false-reports.md)
