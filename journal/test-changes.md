@@ -332,3 +332,7 @@ A model that wrote none of these changes read their diffs. [The drill](recovery-
 | The fixture's `unfreezeBusiness` sends the list that an edit requires. | Accepted: `TestEditAfterAListNeedsAnotherList` bypasses it. |
 | The tests of the queue of doubtful requests run in version 5, and the random tests add seeds for it. | As strict: only replay uses that queue. |
 | `TestListWithAMissingWalletIsRejected` also posts its list, and the ambiguous line is tested in both versions. | Stricter. |
+
+## An authorization at exactly the policy's limit
+
+`e2e.TestDirectRoundsUnderFaultsPassEveryVerification` built authorizations of 3,600 s, which is the default `max_authorization_seconds`. In one run on a loaded machine, three payments were refused with `validBefore` 1 s above the limit: the client's estimate of the cluster's time had passed a second's boundary, and the entry's time had not. The SDKs' default validity keeps a margin of 5 s for that reason. The test now asks for 59 minutes, and its faults, load and assertions are unchanged.

@@ -78,7 +78,7 @@ func startDistantFixture(t *testing.T, editConfig func(cluster.NodeID, *config.N
 		baseWallet := must(f.agent.OpenWallet(t.Context(), business, baseWalletID))
 		f.payers = append(f.payers,
 			&payer{f.wallets[shard], walletID, shard, newIntent(api.Dollar), builder},
-			&payer{baseWallet, baseWalletID, shard, baseIntent, f.agent.NewBaseAuthorizationBuilder(time.Hour)},
+			&payer{baseWallet, baseWalletID, shard, baseIntent, f.agent.NewBaseAuthorizationBuilder(time.Hour - time.Minute)},
 			&payer{baseWallet, baseWalletID, shard, baseIntent, receiptBuilder})
 	}
 	return f
