@@ -90,6 +90,35 @@ The manual recommends it instead. The tables below use CUBIC.
 With the round trips of `regions.json`, 10 to 40 ms, and 30,000 Solana payments a second, the median was 67 ms and the p99 132, at 5 to 17% of steal. c8d825a9 had 116 and 187, at 11 to 37%.
 Base at 10,000 had 93 and 276, while two nodes lost half of their CPU to the host, and led nothing.
 
+## Two minutes on five machines
+
+fd968803, on the five quietest of ten machines. The hosts were busier than at any earlier time, so **every target was missed, and no rate was shown to hold 100 ms for two minutes.** Each column is one run.
+
+| Offered a second | Solana 45,000 | 70,000 | Base 25,000† | Base 40,000 | Solana 30,000, 30 ms | Base 10,000, 30 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Signed a second | 43,532 | 67,385 | 24,282 | 38,691 | 29,087 | 9,886 |
+| The limit, with the client's round trip, ms | 9 | 9 | 11 | 11 | 62 | 77 |
+| Half / 99% / last, ms | 25 / **103** / 476 | 67 / 299 / 1,300 | 41 / 131 / 784 | 66 / 208 / 654 | 77 / **137** / 508 | 93 / **182** / 1,120 |
+| `verify`, `reserve`, `sign`: means, ms | 4, 6, 2 | 11, 17, 6 | 4, 8, 11 | 8, 12, 21 | 3, 34, 2 | 1, 34, 19 |
+| `seal`, `unmask`, `open` | 6, 5, 1 | 16, 16, 4 | 8, 7, 1 | 12, 10, 3 | 0, 20, 1 | 0, 21, 1 |
+| Machines' own p99: best / worst | 58 / 115 | 189 / 804 | 75 / 134 | 143 / 242 | 99 / 132 | 125 / 145 |
+| Cores, %: programs / kernel / idle | 38 / 23 / 32 | 45 / 22 / 21 | 38 / 21 / 28 | 46 / 22 / 22 | 37 / 22 / 32 | 31 / 22 / 35 |
+| Steal, % | 2 to 11 | 5 to 38 | 9 to 22 | 3 to 21 | 2 to 16 | 5 to 23 |
+| CPU for a payment, µs | 421 | 307 | 735 | 539 | 593 | 1,549 |
+| Shed | 0 | 1,011 | 0 | 0 | 0 | 0 |
+| Changes of leader | **93** | 74 | 34 | 25 | 58 | 87 |
+
+† For one minute.
+
+On the same machines, c8d825a9 had a median of 34 ms at 45,000 a second, with 359 µs and 2 changes of leader in a minute. A generator lagged by 0.8 s, so only its nodes' own p99 is comparable: 69 to 110 ms.
+At 30 ms it had 135 / 296 ms, over 15 s. **So the latency between regions has halved, and the rate at 100 ms in one city has not measurably risen.**
+
+The last were last because of their hosts or a collection. With 1% of steal, f1139c19 had a p99 of 106 ms at 30 ms over 24 s, and 86 to 91 in most seconds. What stands in the way:
+
+1. **100,000 a second is above saturation,** which was about 95,000 on the quietest hosts. That takes 300 µs a payment from the 5.7 cores that a node gets.
+2. **Collections,** which put the p99 above 100 ms from about 60,000 a second on quiet hosts.
+3. **Bursts of steal.** A node gives up all its shards after 0.4 s of it, and gets them back later. Whether counting the steal has added changes of leader was not separated.
+
 ## Faults
 
 Two nodes fail for 8 s. Saturation was taken as 78,000 a second in the first series, and as about 92,000 in the others. **Each row is one run.** The second has the planner's first change, but not that for steal.
