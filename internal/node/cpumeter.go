@@ -5,8 +5,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/cuvane/cuvane/internal/core/placement"
 )
 
@@ -22,8 +20,6 @@ type cpuMeter struct {
 	// Only measureCPU uses these.
 	measuredAt time.Time
 	cpuTime    time.Duration
-	// machineTimes is the latest argument of measureStolenShare.
-	machineTimes procfs.CPUStat
 }
 
 func newCPUMeter(coreCount int) *cpuMeter {
@@ -34,28 +30,6 @@ func readCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// readMachineTimes returns zeros on a system without /proc/stat.
-func readMachineTimes() procfs.CPUStat {
-	fileSystem, err := procfs.NewDefaultFS()
-	if err != nil {
-		return procfs.CPUStat{}
-	}
-	status, _ := fileSystem.Stat()
-	return status.CPUTotal
-}
-
-// measureStolenShare returns placement.CPUSample.StolenShare since its last call.
-func (m *cpuMeter) measureStolenShare(times procfs.CPUStat) float64 {
-	sumTimes := func(t procfs.CPUStat) float64 {
-		return t.User + t.Nice + t.System + t.Idle + t.Iowait + t.IRQ + t.SoftIRQ + t.Steal
-	}
-	previous := m.machineTimes
-	if m.machineTimes = times; sumTimes(times) <= sumTimes(previous) {
-		return 0
-	}
-	return min(max((times.Steal-previous.Steal)/(sumTimes(times)-sumTimes(previous)), 0), 1)
 }
 
 // probeStalls runs until stopped is closed.

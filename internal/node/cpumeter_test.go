@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 func TestOnlyWithheldCPUIsLost(t *testing.T) {
@@ -28,20 +26,6 @@ func TestOnlyWithheldCPUIsLost(t *testing.T) {
 		sample := meter.measureCPU(meter.measuredAt.Add(elapsed), computeCPUTime(elapsed), test.utilization)
 		if math.Abs(sample.LostShare-test.expected) > 0.01 {
 			t.Errorf("%s: the lost share is %.2f, expected %.2f", name, sample.LostShare, test.expected)
-		}
-	}
-}
-
-func TestStolenShareCoversTheLatestInterval(t *testing.T) {
-	var meter cpuMeter
-	for index, step := range []struct {
-		times    procfs.CPUStat
-		expected float64
-	}{
-		{procfs.CPUStat{}, 0}, {procfs.CPUStat{User: 50, Idle: 50}, 0}, {procfs.CPUStat{User: 54, Idle: 52, Steal: 2}, 0.25}, {procfs.CPUStat{User: 54, Idle: 52, Steal: 2}, 0},
-	} {
-		if share := meter.measureStolenShare(step.times); share != step.expected {
-			t.Errorf("step %d: the stolen share is %v, expected %v", index, share, step.expected)
 		}
 	}
 }

@@ -108,9 +108,7 @@ func computeDelayToMultiple(interval time.Duration) time.Duration {
 // MeasureCPU implements shard.Driver.
 func (s *scheduler) MeasureCPU() placement.CPUSample {
 	now := time.Now()
-	sample := s.cpuMeter.measureCPU(now, readCPUTime(), s.workers.measureUtilization(now))
-	sample.StolenShare = s.cpuMeter.measureStolenShare(readMachineTimes())
-	return sample
+	return s.cpuMeter.measureCPU(now, readCPUTime(), s.workers.measureUtilization(now))
 }
 
 // HandleLeaderChange implements shard.Driver.

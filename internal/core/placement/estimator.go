@@ -21,9 +21,7 @@ const (
 	// A saturated node loses up to toleratedLostShare to the kernel and to the work that its own traffic causes outside the process.
 	lostCPUCost        = 200 * time.Millisecond
 	toleratedLostShare = 0.36
-	// Its load explains no CPUSample.StolenShare, but most shared hosts take this much at times.
-	toleratedStolenShare = 0.12
-	maxDelay             = time.Second
+	maxDelay           = time.Second
 
 	// These count intervals: the time constant of the mean load and utilization, the time for which a loss of CPU or a
 	// delay must last to count, and the time constant with which both are forgotten.
@@ -40,8 +38,6 @@ type CPUSample struct {
 	Utilization float64
 	// LostShare is the fraction of the cores that the node could not have used, because the process was not running.
 	LostShare float64
-	// StolenShare is the fraction of the machine's time that its hypervisor has reported as taken.
-	StolenShare float64
 }
 
 // sustainedLevel rises at once to the lowest of its latest samples, and falls slowly. Queueing and bursts only add
@@ -85,7 +81,7 @@ func NewEstimator(self cluster.NodeID) *Estimator { return &Estimator{self: self
 func (e *Estimator) Update(view *peers.View, measured Measurement) {
 	cpu := measured.CPU
 	e.lostShare.addSample(cpu.LostShare, lostCPUIntervalCount)
-	e.stallDelay.addSample(max(0, cpu.LostShare-toleratedLostShare, cpu.StolenShare-toleratedStolenShare)*lostCPUCost.Seconds(), lostCPUIntervalCount)
+	e.stallDelay.addSample(max(0, cpu.LostShare-toleratedLostShare)*lostCPUCost.Seconds(), lostCPUIntervalCount)
 	// An upload, or an overload of most links, can hide the distance for longer than delayIntervalCount.
 	hasQueues := measured.UploadDelay > 0 || view.ExpectedSilence > peers.StatusInterval
 	if roundTrip, isKnown := findSigningRoundTrip(view, e.self); isKnown && !hasQueues {

@@ -77,12 +77,3 @@ func TestOwnLoadIsNoDelay(t *testing.T) {
 		t.Errorf("the delay is %v, expected at most %v", estimator.Delay, delayTolerance)
 	}
 }
-
-// Such a machine loses no more in total than one that is saturated.
-func TestStolenCPUIsADelay(t *testing.T) {
-	view, estimator := newModel(0, 1).buildView(), NewEstimator(getFirstNode(1))
-	updateRepeatedly(estimator, view, CPUSample{CoreCount: 8, Utilization: 0.7, LostShare: 0.33, StolenShare: 0.2}, lostCPUIntervalCount)
-	if estimator.Delay < maxFloorDelay+delayTolerance {
-		t.Errorf("the delay is %v, expected at least %v", estimator.Delay, maxFloorDelay+delayTolerance)
-	}
-}
