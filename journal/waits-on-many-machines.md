@@ -14,7 +14,7 @@ The first two need five nodes and three generators. The third needs twenty nodes
 ## Setup
 
 Shared 8-core AMD EPYC virtual machines with a tunnelled network, round trips of 2 to 3 ms and syncs of 0.4 to 1.2 ms. The sets of five had IFMA, and the twenty had not.
-*Steal* is the range over the nodes. Each run has a new cluster, three to seven generators with `--transport stream --clients 16`, and a checked history. No run broke P1 to P4.
+*Steal* is the range over the nodes. Each run below has a new cluster, three to seven generators with `--transport stream --clients 16`, and a checked history. None broke P1 to P4. Only the trace of collections and the profiles come from runs without a complete check.
 For 30 ms, each node delays all that it sends by 14 ms, so a client's round trip is 16 ms.
 
 Five properties of these machines change the figures:
@@ -58,6 +58,7 @@ and write barriers take about 0.6 more. That leaves 3.1 cores for a load of 4.9,
 | Direct rounds in one city | At 65,000 a second the medians were 37, 40 and 45 ms against 41 and 40. But 2 to 3% of the rounds are closed, mostly in collections. At 95,000, two of three runs shed, against none of two. On Base at 45,000, the seconds' p99 was 93 to 355 against 88 to 206. |
 | 8,192 nonces for each signer instead of 2,048 | No difference |
 | `GOGC=4000` on machines that had never used 13 GB | **A collapse at 65,000 a second, with waits of 16 s.** New pages took a further 1.2 cores, or about 3 s a gigabyte. Clients' queues and hedges did the rest. |
+| Steal beyond 12% counts as a delay (175d964c, reverted) | At 45,000 a second, a p99 of 117 and 146 ms against 166 and 258, but the runs without it had more steal. With it, leaders later changed 93 times in two minutes, and a failover at half load broke P5. That it caused those is not proven. |
 | A heap that may double at each collection, instead of growing by a quarter | Over 120 s at 65,000 a second, a p99 of 196 ms against 242, with steal of up to 35% in both. Without any bound, 124 against 98. Neither is a result. |
 | A window that keeps the peak rate of the last second | Three survivors signed no more, and it failed `TestWindowRecoversFromABurstOfRetries`. |
 | New calls queue for at most 1.2 s | In the model a flood's late 429s fell from about 430 to 25 at a latency of 10 ms, and by a tenth at 110. It is a further term that does not remove the cause. At 1.1 s, cold starts shed. |
@@ -67,8 +68,7 @@ and write barriers take about 0.6 more. That leaves 3.1 cores for a load of 4.9,
 | Change | Cause | Its own gain |
 | --- | --- | --- |
 | The kind of round follows the distance | A peer's round trip follows the lowest recent samples, and under a lasting load all of those have waited. From about 50,000 a second it exceeded 6 ms in one city. The distance now subtracts both ends' queueing, down to the connection's lowest sample. | That of ordinary rounds in the table above |
-| A node's delay excludes its own load | The planner used the same round trip. And a saturated node here "loses" 30% of its cores, which counted as 10 ms of delay. So a busy 0.4 s moved all of a node's shards to its equals. The tolerated loss is now 36%. | Twenty nodes at 60,000 to 200,000 a second: 22 changes of leader instead of 63, in one pair of runs |
-| Steal beyond 12% is a delay | That tolerance hid a node with 20 to 30% of steal, which then kept its shards. The node now reads the steal from `/proc/stat`. | At 45,000 a second, a p99 of 117 and 146 ms against 166 and 258, and 14 and 18 changes of leader against 26 and 44. **The runs without it also had more steal,** 12 and 16% on average against 6 and 9. |
+| A node's delay excludes its own load | The planner used the same round trip. And a saturated node here "loses" 30% of its cores, which counted as 10 ms of delay. So a busy 0.4 s moved all of a node's shards to its equals. The tolerated loss is now 36%. | Twenty nodes at 60,000 to 200,000 a second: 22 changes of leader instead of 63, in one pair of runs. The price is that a node with 20 to 30% of steal may keep its shards. |
 | Base's window is at most a third of a signer's open members, which are now 8,192 | At twice the saturation rate, windows reached 19,000, and signers abstained beyond their 4,096 members. That left cores idle, so the windows grew further. | Offered 112,000 a second: 53,000 signed, no abstention and 869 waits over 2 s. Without it, 31,000 and about 33,000, with 15,772 and 23,660 such waits. A third of 4,096 signed 52,000 with no late call, on quieter hosts, but by estimate three survivors at 30 ms would reach only 24,000. |
 | A work queue's turn ends after eight batches for each core | A returning replica prepared all its entries in one turn, while its peers' fork checks waited for its shards. | Two nodes of one core return after 18 s, at 5,000 a second on one machine. The longest wait was 716, 785 and 805 ms, against 972, 850 and 927. The slow seconds lasted longer in two of the three pairs. |
 
@@ -92,7 +92,7 @@ Base at 10,000 had 93 and 276, while two nodes lost half of their CPU to the hos
 
 ## Two minutes on five machines
 
-fd968803, on the five quietest of ten machines. The hosts were busier than at any earlier time, so **every target was missed, and no rate was shown to hold 100 ms for two minutes.** Each column is one run.
+fd968803, which counted steal as a delay, on the five quietest of ten machines. The build without that was not run for two minutes. The hosts were busier than at any earlier time, so **every target was missed, and no rate was shown to hold 100 ms for two minutes.** Each column is one run.
 
 | Offered a second | Solana 45,000 | 70,000 | Base 25,000† | Base 40,000 | Solana 30,000, 30 ms | Base 10,000, 30 ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -117,11 +117,11 @@ The last were last because of their hosts or a collection. With 1% of steal, f11
 
 1. **100,000 a second is above saturation,** which was about 95,000 on the quietest hosts. That takes 300 µs a payment from the 5.7 cores that a node gets.
 2. **Collections,** which put the p99 above 100 ms from about 60,000 a second on quiet hosts.
-3. **Bursts of steal.** A node gives up all its shards after 0.4 s of it, and gets them back later. Whether counting the steal has added changes of leader was not separated.
+3. **Bursts of steal.** A node gives up all its shards after 0.4 s of it, and gets them back later. Counting the steal probably added changes, but an earlier build had 44 in two minutes too.
 
 ## Faults
 
-Two nodes fail for 8 s. Saturation was taken as 78,000 a second in the first series, and as about 92,000 in the others. **Each row is one run.** The second has the planner's first change, but not that for steal.
+Two nodes fail for 8 s. Saturation was taken as 78,000 a second in the first series, and as about 92,000 in the others. **Each row is one run.**
 
 | Fault and rate | Steal, % | Longest wait, s | Over 2 s | Shed | 99% of the 429s, ms | Most changes of a shard's leader |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |
@@ -138,21 +138,25 @@ Two nodes fail for 8 s. Saturation was taken as 78,000 a second in the first ser
 | Kill at 45,000 | 0 to 1 | 0.97 | 0 | **846** | 51 | |
 | Pause at 45,000 | 0 to 1 | **1.16** | 0 | 0 | | |
 | Base, pause at 25,000, with 0.5 s of stock | 0 to 1 | **8.6** | **6,988** | 197,998 | 1,814 | |
+| **fd968803** | | | | | | |
+| Kill at 40,000 | 2 to 26 | **2.3** | **62** | **19,122** | 1,936 | **3** |
+| Base at 30 ms, the same pause | 7 to 37 | **2.4** | **5** | 228,043 | 1,103 | |
 
 † A generator lagged by 0.3 s, or by 0.85 s in the overload. That one generator had 43,996 of the late calls, and the two with the least lag 18 and 307.
 
 - **Three survivors sign 68,000 a second between collections, and 57,000 on average,** which misses the target of 90%. Each collection stalls all three, and then shrinks their windows for half a second.
 - **An overload keeps its rate:** about 98,000 a second of 188,000, and the p99 was normal after 3 s. In a run without generator lag, at 156,000, 0.5% of the 429s came from the queue, and 79 calls took up to 2.05 s. All began in the first second, when a burst may queue for 1.4 s.
-- **The Base run** had 2,000 payments in each leader's log when the stock ended. 62c01c14 lowers the window ahead of that.
+- **The first Base run** had 2,000 payments in each leader's log when the stock ended. 62c01c14 lowers the window ahead of that, as in the second. Without a stock, nearly all calls are shed either way.
 - **One node at half of its CPU** led nothing within a second. The median of the seconds' p99 rose from 50 to 84 ms, and in a noisier run from 75 to 140, with one wait of 1.05 s. The target was a rise by half.
-- **Ten steady minutes** at 35,000 a second had a p99 of 87 ms, moved no replica, and shed 8 calls. Leaders changed **92** times, 8 of them in the last third, while one node had 25% of steal and another's rose from 6 to 29%. That was before steal counted as a delay.
+- **Ten steady minutes** at 35,000 a second had a p99 of 87 ms, moved no replica, and shed 8 calls. Leaders changed **92** times, 8 of them in the last third, while one node had 25% of steal and another's rose from 6 to 29%.
 - **A new virtual machine** held 65,000 a second for two minutes while its heap grew to 8.9 GB. Nothing was shed, and the longest wait was 0.99 s.
+- **Disks of 3,000 IOPS and 125 MiB/s** gave medians of 23 ms at 3,000 a second, which took 2,900 of them, and 58 ms at 30,000. The p99 was 127 ms, at 5 to 42% of steal.
 
-Partitions, rebuilds, drains, power losses, replacements and forwarded calls were **not measured** here.
+Two further fault runs at 30 ms did not finish their check, and are left out. Partitions, rebuilds, drains, power losses, replacements and forwarded calls were **not measured** here.
 
 ## Twenty machines
 
-`scale-out.json` with 64 shards, 12 s at each rate, and the planner's first change. The five ran `sustained.json` on five of the same machines. Load is continuous, so the table gives single requests and each machine's own p99.
+`scale-out.json` with 64 shards, 12 s at each rate, and the planner's change. The five ran `sustained.json` on five of the same machines. Load is continuous, so the table gives single requests and each machine's own p99.
 
 | Offered a second | Five: 35,000 | 65,000 | Twenty: 60,000 | 120,000 | 160,000 | 200,000 |
 | --- | --- | --- | --- | --- | --- | --- |
